@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagefile"
 	"paddock/internal/worker/replay"
 )
@@ -61,13 +62,13 @@ func continues(ctx context.Context, is, was entry, read pagefile.ReadFunc) (bool
 	return err == nil && link.Catalog == last.Catalog, err
 }
 
-// hasChange looks in a history for a change, which has its time and the checksum of the whole database.
+// hasChange looks in a history for a change, which has its time and the checksum of the whole database. An encrypted one shows only the time.
 func hasChange(ctx context.Context, h replay.History, txid lease.TXID, change []byte) (has bool, _ error) {
 	if txid <= h.Oldest.TXID {
 		return false, errExpired
 	}
 	err := h.Log(ctx)(txid-1, txid, func(_ lease.TXID, stored []byte) error {
-		has = bytes.Equal(stored, change)
+		has = bytes.Equal(stored, change) || h.Encrypted() && bytes.Equal(stored, pages.AppendOutline(nil, change))
 		return nil
 	})
 	return has, err

@@ -47,13 +47,14 @@ type copied struct {
 	version lease.Version // of its head
 	content uint64        // a hash of that head's
 	// settings has hashes of the [settings.Promised] of that head, and of the last that its log has.
-	settings [2]uint64
-	orders   uint64 // for its tags, in that head
-	end      lease.Pos
-	lease    lease.Number // under which the log was last seen to end there
-	bytes    int64
-	batch    uint64 // that has its head
-	ended    bool   // a tombstone or a namesake has been seen
+	settings  [2]uint64
+	orders    uint64 // for its tags, in that head
+	end       lease.Pos
+	lease     lease.Number // under which the log was last seen to end there
+	bytes     int64
+	batch     uint64 // that has its head
+	encrypted bool   // that head names a key
+	ended     bool   // a tombstone or a namesake has been seen
 
 	round uint64 // the last in which storage is known to have had it
 	tenure
@@ -124,7 +125,7 @@ func (t *tracker) has(e entry, round uint64) {
 	settings := xxh3.Hash(settings.Promised(e.head.Settings))
 	*c = copied{
 		id: e.head.Tenant, born: e.head.Born, version: e.head.Version, content: contentHash(e.head), settings: [2]uint64{settings, settings},
-		orders: e.manifest().Tags.Orders, end: e.head.Checkpoint(), lease: e.head.Lease, batch: t.batch, round: round, tenure: c.tenure,
+		encrypted: e.manifest().Encrypted(), orders: e.manifest().Tags.Orders, end: e.head.Checkpoint(), lease: e.head.Lease, batch: t.batch, round: round, tenure: c.tenure,
 	}
 	c.see(e.head)
 	c.extend(e.Log)
@@ -143,10 +144,11 @@ func (t *tracker) forget(name string) {
 
 func (c *copied) exists() bool { return c != nil && c.id != lease.TenantID{} }
 
-// extend moves the end past some records, and says whether any of them names files.
+// extend moves the end past some records, and says whether any of them names files, or needs a key that the copy's head doesn't name.
 func (c *copied) extend(records [][]byte) (namesFiles bool) {
 	for _, logged := range records {
-		r, _ := record.Decode(logged) // whoever replays it reports that
+		r, _ := record.Outline(logged) // whoever replays it reports that
+		namesFiles = namesFiles || record.Encrypted(logged) && !c.encrypted
 		if c.end, namesFiles = c.end.Next(logged), namesFiles || pages.Uploaded(r.Change); r.Settings != nil {
 			c.settings[1] = xxh3.Hash(settings.Promised(r.Settings.Encode()))
 		}

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"paddock/internal/base/crypt"
 	"paddock/internal/base/room"
 )
 
@@ -29,14 +30,15 @@ var (
 	tempBuffers = sync.Pool{New: func() any { return new([tempRead]byte) }}
 )
 
-// A TempFile gives back what was written to it, or [ErrTempFile]. Its size and a checksum for each block stay in
-// memory, which takes a thousandth of that size. It has no name, so it ends with its descriptor.
+// A TempFile gives back what was written to it, or [ErrTempFile]. It has no name, so it ends with its descriptor. It is
+// encrypted after [crypt.EncryptScratch]. What it takes to read it stays in memory: three thousandths of its size.
 // Reads may run side by side, but not beside a change. No call waits for a worker's disk once that is found to hang.
 type TempFile struct {
 	file   *os.File
 	claim  room.Claim
 	size   int64
-	sums   []uint32 // the last covers only the bytes before size
+	sums   []uint32        // of each block. The last covers only the bytes before size
+	keys   []crypt.Scratch // likewise. The last has encrypted nothing beyond size
 	failed atomic.Pointer[error]
 }
 
@@ -94,11 +96,7 @@ func (f *TempFile) fail(cause error) error {
 // ReadAt implements [io.ReaderAt].
 func (f *TempFile) ReadAt(p []byte, off int64) (n int, _ error) {
 	buffer := tempBuffers.Get().(*[tempRead]byte)
-	defer func() {
-		if f.Err() == nil { // or a read that hangs may yet fill it
-			tempBuffers.Put(buffer)
-		}
-	}()
+	defer f.recycle(buffer)
 	for end := min(off+int64(len(p)), f.size); off < end && f.Err() == nil; {
 		first := off - off%tempBlock
 		blocks := buffer[:min(end+tempBlock-1-(end-1)%tempBlock, f.size, first+tempRead)-first]
@@ -111,6 +109,12 @@ func (f *TempFile) ReadAt(p []byte, off int64) (n int, _ error) {
 		return n, err
 	}
 	return n, io.EOF
+}
+
+func (f *TempFile) recycle(buffer *[tempRead]byte) {
+	if f.Err() == nil { // or a call that hangs may yet use it
+		tempBuffers.Put(buffer)
+	}
 }
 
 func callOf(transfer func([]byte, int64) (int, error), p []byte, at int64) func() error {
@@ -136,6 +140,15 @@ func (f *TempFile) readBlocks(blocks []byte, at int64) error {
 			return fmt.Errorf("read at offset %d: %w", at, err)
 		}
 	}
+	for rest, at := blocks, at; len(rest) > 0; {
+		key, n := f.keys[at/tempBlock], tempBlock
+		for n < len(rest) && f.keys[(at+int64(n))/tempBlock] == key {
+			n += tempBlock
+		}
+		n = min(n, len(rest))
+		key.Apply(rest[:n], at)
+		rest, at = rest[n:], at+int64(n)
+	}
 	for block := range slices.Chunk(blocks, tempBlock) {
 		if crc32.Checksum(block, castagnoli) != f.sums[at/tempBlock] {
 			return fmt.Errorf("it fails its checksum at offset %d", at)
@@ -155,38 +168,65 @@ func (f *TempFile) WriteAt(p []byte, off int64) (int, error) {
 	}
 	_ = f.fail(f.claim.Resize(max(f.size, off+int64(len(p))))) // and so does this one
 	for rest, at := p, off; len(rest) > 0 && f.Err() == nil; {
-		part := rest[:min(int64(len(rest)), tempBlock-at%tempBlock)]
-		f.sum(part, at)
-		rest, at = rest[len(part):], at+int64(len(part))
+		n := f.writeSome(rest[:min(len(rest), tempRead)], at)
+		rest, at = rest[n:], at+int64(n)
 	}
 	if err := f.Err(); err != nil {
-		return 0, err
-	}
-	if err := f.fail(room.Local().Await(callOf(f.file.WriteAt, p, off))); err != nil {
 		return 0, err
 	}
 	return len(p), nil
 }
 
-// sum notes a write within one block, before it is made. What it leaves of the block is checked first,
-// or the new checksum would vouch for damage.
-func (f *TempFile) sum(part []byte, at int64) {
-	i, within, end := at/tempBlock, at%tempBlock, at+int64(len(part))
-	if i == int64(len(f.sums)) {
-		f.sums = append(f.sums, 0)
-	}
+// writeSome writes the start of p, and returns the length of that. A block in which any byte changes gets a new key.
+func (f *TempFile) writeSome(p []byte, at int64) int {
+	i, within, toEnd := at/tempBlock, at%tempBlock, at+int64(len(p)) >= f.size
+	fresh := crypt.NewScratch()
 	switch {
-	case at == f.size:
-		f.sums[i] = crc32.Update(f.sums[i], castagnoli, part)
-	case within == 0 && (len(part) == tempBlock || end >= f.size):
-		f.sums[i] = crc32.Checksum(part, castagnoli)
-	default:
-		block := make([]byte, min(max(f.size, end)-i*tempBlock, tempBlock))
+	case within == 0 && toEnd:
+		f.store(p, at, fresh)
+	case within == 0 && len(p) >= tempBlock:
+		p = p[:len(p)-len(p)%tempBlock]
+		f.store(p, at, fresh)
+	case at == f.size && (f.keys[i] != 0 || fresh == 0):
+		f.store(p, at, f.keys[i])
+	default: // what stays of the block is checked first, or the new checksum would vouch for damage
+		p = p[:min(int64(len(p)), tempBlock-within)]
+		block := make([]byte, min(max(f.size, at+int64(len(p)))-i*tempBlock, tempBlock))
 		_, _ = f.ReadAt(block, i*tempBlock) // its failure stays
-		copy(block[within:], part)
-		f.sums[i] = crc32.Checksum(block, castagnoli)
+		copy(block[within:], p)
+		f.store(block, i*tempBlock, fresh)
 	}
-	f.size = max(f.size, end)
+	return len(p)
+}
+
+// store writes up to tempRead bytes, which replace whole blocks or follow the file's end.
+func (f *TempFile) store(p []byte, at int64, key crypt.Scratch) {
+	if f.Err() != nil {
+		return
+	}
+	f.note(p, at, key)
+	if key != 0 {
+		buffer := tempBuffers.Get().(*[tempRead]byte)
+		defer f.recycle(buffer)
+		p = buffer[:copy(buffer[:], p)]
+		key.Apply(p, at)
+	}
+	_ = f.fail(room.Local().Await(callOf(f.file.WriteAt, p, at))) // it stays
+}
+
+// note is the part of store that is in memory.
+func (f *TempFile) note(p []byte, at int64, key crypt.Scratch) {
+	for len(p) > 0 {
+		i, part := at/tempBlock, p[:min(int64(len(p)), tempBlock-at%tempBlock)]
+		if i == int64(len(f.sums)) {
+			f.sums, f.keys = append(f.sums, 0), append(f.keys, 0)
+		} else if at%tempBlock == 0 {
+			f.sums[i] = 0
+		}
+		f.sums[i], f.keys[i] = crc32.Update(f.sums[i], castagnoli, part), key
+		p, at = p[len(part):], at+int64(len(part))
+	}
+	f.size = max(f.size, at)
 }
 
 // Truncate cuts the file, or adds zeros.
@@ -197,13 +237,17 @@ func (f *TempFile) Truncate(size int64) error {
 	if size < f.size {
 		last := make([]byte, size%tempBlock)
 		_, _ = f.ReadAt(last, size-size%tempBlock) // its failure stays
-		f.size, f.sums = size-size%tempBlock, f.sums[:size/tempBlock]
+		f.size, f.sums, f.keys = size-size%tempBlock, f.sums[:size/tempBlock], f.keys[:size/tempBlock]
 		if len(last) > 0 {
-			f.sum(last, f.size)
+			f.store(last, f.size, crypt.NewScratch())
 		}
 	}
-	for f.size < size {
-		f.sum(zeroBlock[:min(size-f.size, tempBlock-f.size%tempBlock)], f.size)
+	for f.size < size && f.Err() == nil {
+		if zeros := zeroBlock[:min(size-f.size, tempBlock-f.size%tempBlock)]; f.size%tempBlock == 0 {
+			f.note(zeros, f.size, 0) // a hole
+		} else {
+			f.writeSome(zeros, f.size)
+		}
 	}
 	return f.fail(room.Local().Await(func() error { return f.file.Truncate(size) }))
 }

@@ -3,15 +3,24 @@ package fsutil
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"paddock/internal/base/crypt"
 )
 
 // Whatever is done to the file before and after its disk goes wrong, no read gives other bytes than were written.
 func TestATempFileIsRightOrFails(t *testing.T) {
+	t.Run("as the process has them", checkTempFiles)
+	t.Cleanup(crypt.EncryptScratch())
+	t.Run("encrypted", checkTempFiles)
+}
+
+func checkTempFiles(t *testing.T) {
 	dir, noise := t.TempDir(), make([]byte, 2*tempRead)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
 	rapid.Check(t, func(t *rapid.T) {
@@ -57,4 +66,51 @@ func TestATempFileIsRightOrFails(t *testing.T) {
 			t.Fatal(err)
 		}
 	})
+}
+
+// The same text is written in every way, and over itself. The disk never has it, nor the same bytes twice at one offset.
+func TestATempFileIsEncrypted(t *testing.T) {
+	t.Cleanup(crypt.EncryptScratch())
+	f, err := CreateTemp(t.TempDir(), "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	text, seen := bytes.Repeat([]byte("DE89370400440532"), 1000), map[string]bool{}
+	for _, w := range []struct{ cut, at, length int64 }{
+		{-1, 0, 16000}, {-1, 0, 16000}, {-1, 160, 160}, {-1, 4096, 8192}, {-1, 16000, 160}, {16000, 16000, 160}, {40000, 40000, 160}, {0, 160, 160},
+	} {
+		if w.cut >= 0 {
+			_ = f.Truncate(w.cut)
+		}
+		if _, err := f.WriteAt(text[:w.length], w.at); err != nil {
+			t.Fatal(err)
+		}
+		disk, _ := io.ReadAll(io.NewSectionReader(f.file, 0, 1<<20))
+		written := string(disk[w.at:][:32])
+		if bytes.Contains(disk, text[:16]) || seen[written] {
+			t.Fatalf("after %+v the disk has %q", w, written)
+		}
+		seen[written] = true
+	}
+}
+
+func BenchmarkTempFile(b *testing.B) {
+	for _, size := range []int{4 << 10, 256 << 10} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			f, err := CreateTemp(b.TempDir(), "")
+			if err != nil {
+				b.Fatal(err)
+			}
+			defer f.Close()
+			data := make([]byte, size)
+			b.SetBytes(int64(size))
+			for at := int64(0); b.Loop(); at = (at + int64(size)) % (16 << 20) {
+				_, _ = f.WriteAt(data, at)
+				if _, err := f.ReadAt(data, at); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
 }

@@ -93,7 +93,7 @@ func (r *rig) Serve(_ context.Context, req *call.Request) (call.Answer, error) {
 	t := commits.Tail{Name: req.Tenant, Head: r.head(), Last: source.Last, Facts: commits.Facts{ResultBytes: r.resultBytes}}
 	if t.After = max(lease.TXID(wire.NewReader(req.Body).Uint()), t.Head.TXID); t.After < t.Last {
 		must(0, source.Log(t.After, min(t.After+3, t.Last), func(_ lease.TXID, change []byte) error {
-			t.Records = append(t.Records, commits.Record{Bytes: record.Encode(record.Record{Change: change}), Change: change})
+			t.Records = append(t.Records, commits.Record{Bytes: record.Encode(record.Record{Change: change}, nil), Change: change})
 			return nil
 		}))
 	}

@@ -60,6 +60,21 @@ func Uploaded(change []byte) bool {
 	return len(change) > 0 && readChangeHeader(wire.NewReader(change)).uploaded
 }
 
+// AppendOutline appends what stays in the clear of an encrypted tenant's change: its date, the database's size, and any catalog
+// that it names. That can be read as a change, but fails its checksum if it is replayed.
+func AppendOutline(b, change []byte) []byte {
+	if len(change) == 0 {
+		return b
+	}
+	r := wire.NewReader(change)
+	h := readChangeHeader(r)
+	h.sum = 0
+	if b = h.append(b); h.uploaded {
+		b = append(b, r.Rest()...)
+	}
+	return b
+}
+
 // ChangeTime returns when a change was made.
 func ChangeTime(change []byte) (clock.Date, error) {
 	r := wire.NewReader(change)

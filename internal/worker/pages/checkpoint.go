@@ -145,16 +145,20 @@ func (db *DB) writeCheckpoint(ctx context.Context, s *Snapshot, changed []uint32
 			return catalog, err
 		}
 	}
+	converting := db.converting()
 	if o.Compact {
-		if blobs, err = db.withStaleSections(ctx, blobs); err != nil {
-			return catalog, err
-		}
+		blobs, err = db.withSections(ctx, blobs, db.catalog().StaleSections(a.lease()))
+	} else if converting {
+		blobs, err = db.withSections(ctx, blobs, db.catalog().PlainSections())
+	}
+	if err != nil {
+		return catalog, err
 	}
 	pack := o.Cold && s.base.image.Scattered()
 	m := db.expired(ctx, o)
 	// Expiry alone gets a checkpoint too. So some history is always left, to call the janitor if the sweep is cut short.
 	untidy := m.Oldest.Number > a.manifest.Oldest.Number || a.littered || o.Cold && s.base.image.Wasteful()
-	if s.TXID() == m.Latest.TXID && len(blobs) == 0 && !pack && !untidy && !o.Compact {
+	if s.TXID() == m.Latest.TXID && len(blobs) == 0 && !pack && !untidy && !o.Compact && !converting {
 		a.manifest = m // with less doubt, perhaps
 		return pagefile.Catalog{Image: s.base.image, Sections: db.sections()}, nil
 	}
@@ -175,7 +179,7 @@ func (db *DB) writeCheckpoint(ctx context.Context, s *Snapshot, changed []uint32
 		catalog.Back = pagefile.BackLinks(m.Latest, a.back, m.Oldest.Number)
 	}
 	catalog.Sections = db.writeSections(builder, blobs)
-	if catalog.Image, err = s.writeImage(ctx, builder, pagefile.Edit{Changed: changed, Patch: patch, Pack: pack, Compact: o.Compact}); err != nil {
+	if catalog.Image, err = s.writeImage(ctx, builder, pagefile.Edit{Changed: changed, Patch: patch, Pack: pack, Compact: o.Compact, Convert: converting}); err != nil {
 		return catalog, err
 	}
 	block, preload, err := builder.Finish(catalog)
@@ -185,6 +189,9 @@ func (db *DB) writeCheckpoint(ctx context.Context, s *Snapshot, changed []uint32
 	idle := s.TXID() == m.Latest.TXID && len(blobs) == 0 && !a.littered && slices.Equal(catalog.Image.Files(), s.base.image.Files())
 	a.spent, a.littered = idle && m.Oldest.Number == m.Latest.Number, false
 	a.manifest, a.back = m.Extend(s.TXID(), s.state.time.Before(db.cache.clock.Date()), block, preload), catalog.Back
+	if converting && !catalog.Plain() {
+		a.manifest.EncryptedFrom = a.manifest.Latest.Number
+	}
 	a.span = catalog.Span
 	a.draft.Store(o.Draft)
 	return catalog, nil
@@ -258,11 +265,11 @@ func (db *DB) catalog() pagefile.Catalog {
 	return pagefile.Catalog{Image: db.base.image, Sections: db.archive.sections}
 }
 
-// withStaleSections adds to a checkpoint's blobs those that a compaction moves next.
-func (db *DB) withStaleSections(ctx context.Context, blobs map[string][]byte) (all map[string][]byte, err error) {
+// withSections adds to a checkpoint's blobs some that are to move.
+func (db *DB) withSections(ctx context.Context, blobs map[string][]byte, moving []string) (all map[string][]byte, err error) {
 	all = map[string][]byte{}
 	maps.Copy(all, blobs)
-	for _, name := range db.catalog().StaleSections(db.archive.lease()) {
+	for _, name := range moving {
 		if _, replaced := all[name]; !replaced && err == nil {
 			all[name], err = db.ReadSection(ctx, name)
 		}

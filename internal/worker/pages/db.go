@@ -104,6 +104,9 @@ func (c *Cache) openCheckpoint(ctx context.Context, source Source) (*DB, error) 
 }
 
 func (c *Cache) openFiles(ctx context.Context, source Source, files *pagefile.Files, manifest pagefile.Manifest) (*DB, error) {
+	if err := c.unlock(ctx, files, source.Name, source.Head, manifest); err != nil {
+		return nil, err
+	}
 	catalog, err := files.Latest(ctx, manifest)
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", source.Name, err)

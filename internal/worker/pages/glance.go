@@ -31,8 +31,7 @@ func (c *Cache) Glance(ctx context.Context, name string, head lease.Head, scans 
 	c.mu.Lock()
 	c.recent[m.Template.ID] = true
 	c.mu.Unlock()
-	own := pagefile.Owner{Name: name, ID: head.Tenant, Born: head.Born}
-	db, err := c.openFiles(ctx, source, c.store.PassingFiles(own, m.Template, int(GlanceBytes(head))), m)
+	db, err := c.openFiles(ctx, source, c.store.PassingFiles(ownerOf(name, head, m), m.Template, int(GlanceBytes(head))), m)
 	if err == nil {
 		db.scans.expected = scans
 	}

@@ -47,21 +47,27 @@ func (c *Cache) used(files *pagefile.Files) {
 	c.recent[own], c.recent[template] = true, true
 }
 
-// tidy erases what is cached of tenants that haven't been in use since its last call.
+// tidy erases what is cached of tenants that haven't been in use since its last call, and the plain files of those that are encrypted.
 func (c *Cache) tidy() {
 	c.mu.Lock()
 	if c.open == nil {
 		c.mu.Unlock()
 		return
 	}
-	keep := c.recent
-	c.recent = map[lease.TenantID]bool{}
+	keep, converted := c.recent, c.converted
+	c.recent, c.converted = map[lease.TenantID]bool{}, map[lease.TenantID]bool{}
 	for _, db := range c.open {
 		c.used(db.files)
+		if own, _ := db.files.Owners(); db.Key() != nil {
+			converted[own] = true
+		}
 	}
 	c.tidier.Reset(tidyEvery)
 	c.mu.Unlock()
 	c.store.Purge(func(owner lease.TenantID) bool { return !keep[owner] })
+	if len(converted) > 0 {
+		c.store.PurgePlain(func(owner lease.TenantID) bool { return converted[owner] })
+	}
 	c.spill.erase()
 	c.markTidied()
 }

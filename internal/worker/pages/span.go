@@ -23,11 +23,16 @@ func writeSpan(builder *pagefile.Builder, log Log, after, upTo lease.TXID) (span
 	defer piecePool.Put(piece)
 	*piece = (*piece)[:0]
 	var last lease.TXID
+	var outline, one []byte
 	flush := func() {
-		span = append(span, builder.AddLog(*piece))
-		*piece, last = (*piece)[:0], 0
+		span = append(span, builder.AddLog(*piece, outline))
+		*piece, outline, last = (*piece)[:0], outline[:0], 0
 	}
 	if err := log(after, upTo, func(txid lease.TXID, change []byte) error {
+		if len(change) > 0 && builder.Encrypts() {
+			one = AppendOutline(one[:0], change)
+			outline = wire.Bytes(wire.Uint(outline, txid-last), one)
+		}
 		if len(change) > 0 {
 			*piece, last = wire.Bytes(wire.Uint(*piece, txid-last), change), txid
 		}

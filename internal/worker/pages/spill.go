@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"paddock/internal/base/crypt"
 	"paddock/internal/base/fsutil"
 	"paddock/internal/base/rawfile"
 	"paddock/internal/base/room"
@@ -15,7 +16,7 @@ import (
 )
 
 // A spillFile holds unsaved pages that memory has no room for. It is never synced: the log has all
-// that was committed, and a database that loses a spilled page is opened afresh from there.
+// that was committed, and a database that loses a spilled page is opened afresh from there. It is encrypted as temporary files are.
 type spillFile struct {
 	file  *os.File
 	limit int64 // slots
@@ -28,6 +29,9 @@ type spillFile struct {
 	mu    sync.Mutex
 	slots slotList
 	claim room.Claim
+
+	keyed sync.Mutex // which no call to the disk holds
+	keys  []crypt.Scratch
 }
 
 func openSpillFile(path string, bytes int64) (*spillFile, error) {
@@ -70,6 +74,7 @@ func (s *spillFile) write(p *page) (uint32, error) {
 	}
 	own := pagePool.Get().(*page)
 	*own = *p
+	s.newKey(slot).Apply(own[:], 0)
 	err = s.change(func() error {
 		defer pagePool.Put(own)
 		s.freeing.RLock()
@@ -97,13 +102,35 @@ func (s *spillFile) take() (uint32, error) {
 	return slot, nil
 }
 
+func (s *spillFile) newKey(slot uint32) crypt.Scratch {
+	key := crypt.NewScratch()
+	s.keyed.Lock()
+	defer s.keyed.Unlock()
+	for key != 0 && len(s.keys) <= int(slot) {
+		s.keys = append(s.keys, 0)
+	}
+	if int(slot) < len(s.keys) {
+		s.keys[slot] = key
+	}
+	return key
+}
+
+func (s *spillFile) key(slot uint32) crypt.Scratch {
+	s.keyed.Lock()
+	defer s.keyed.Unlock()
+	if int(slot) >= len(s.keys) {
+		return 0
+	}
+	return s.keys[slot]
+}
+
 func (s *spillFile) read(slot uint32, hash uint64, dst *page) error {
 	if _, err := rawfile.ReadAt(s.file, dst[:], int64(slot)*PageSize); errors.Is(err, room.ErrHung) {
 		return fmt.Errorf("%w: read an unsaved page: %w", ErrUnavailable, err)
 	} else if err != nil {
 		return fmt.Errorf("%w: read an unsaved page: %w", ErrCorrupt, err)
 	}
-	if pagefile.Hash(dst) != hash {
+	if s.key(slot).Apply(dst[:], 0); pagefile.Hash(dst) != hash {
 		return fmt.Errorf("%w: an unsaved page in %s fails its checksum", ErrCorrupt, s.file.Name())
 	}
 	return nil

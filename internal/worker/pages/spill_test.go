@@ -3,12 +3,15 @@
 package pages
 
 import (
+	"bytes"
 	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"paddock/internal/base/crypt"
 	"paddock/internal/base/fault"
 	"paddock/internal/base/room"
 	"paddock/internal/worker/pages/pagefile"
@@ -95,4 +98,21 @@ func TestASpillThatAloneHangsIsNoticedAndSlowOnesAreNot(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 	})
+}
+
+func TestTheSpillFileIsEncrypted(t *testing.T) {
+	t.Cleanup(crypt.EncryptScratch())
+	path := filepath.Join(t.TempDir(), "spill")
+	s, err := openSpillFile(path, 1<<20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.close()
+	var written, read page
+	copy(written[:], "DE89370400440532")
+	slot, writeErr := s.write(&written)
+	disk, diskErr := os.ReadFile(path)
+	if err := errors.Join(writeErr, diskErr, s.read(slot, pagefile.Hash(&written), &read)); err != nil || read != written || bytes.Contains(disk, written[:16]) {
+		t.Fatalf("the page is in the clear or has changed, or %v", err)
+	}
 }

@@ -33,6 +33,9 @@ func (db *DB) Rebase(ctx context.Context, name string, head lease.Head) error {
 	if own, template := db.files.Owners(); own != head.Tenant || template != manifest.Template.ID || head.TXID < first || head.TXID > now.txid {
 		return fmt.Errorf("the checkpoint of %s at txid %d doesn't lie between this database's txids %d and %d", name, head.TXID, first, now.txid)
 	}
+	if err := db.cache.unlock(ctx, db.files, name, head, manifest); err != nil {
+		return err
+	}
 	catalog, err := db.files.Latest(ctx, manifest)
 	if err != nil {
 		return err

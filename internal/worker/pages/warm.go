@@ -73,7 +73,7 @@ func (c *Cache) Warm(ctx context.Context, name string, head lease.Head, hot []by
 		return fmt.Errorf("warm %s: %w", name, err)
 	}
 	ctx = pagefile.Ahead(ctx)
-	files, manifest, err := c.Files(name, head)
+	files, manifest, err := c.UnlockedFiles(ctx, name, head)
 	if err != nil {
 		return err
 	}

@@ -85,7 +85,7 @@ func (f *Finder) whole(ctx context.Context, name string) (s history.Source, _ er
 	s.Tenant, err = tags.Of(name, tail.Head, f.Records.Current())
 	for _, r := range tail.Records {
 		s.Records = append(s.Records, r.Bytes)
-		if decoded, _ := record.Decode(r.Bytes); decoded.Settings != nil { // the tail has been through that
+		if decoded, _ := record.Outline(r.Bytes); decoded.Settings != nil { // the tail has been through that
 			s.Settings = *decoded.Settings
 		}
 	}

@@ -28,6 +28,10 @@ func isCompressed(record []byte) bool { return len(record) > 0 && record[0] == c
 
 // Size returns the length of an encoded record before it was compressed, which is what it costs to replay.
 func Size(record []byte) int {
+	if Encrypted(record) {
+		size, _, _ := readOutline(record) // Decode reports that
+		return size
+	}
 	if !isCompressed(record) {
 		return len(record)
 	}

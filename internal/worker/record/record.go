@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 
+	"paddock/internal/base/crypt"
 	"paddock/internal/base/level"
 	"paddock/internal/base/receipt"
 	"paddock/internal/base/wire"
@@ -27,28 +28,33 @@ const (
 	fullForm     = 0x82 // then the settings' length, the settings and the change
 
 	compressedForm = 0x83 // then a whole record in S2
+	encryptedForm  = 0x84 // then an envelope with a whole record of any other form
 )
 
 // maxKept is the largest buffer that an encoder keeps for reuse.
 const maxKept = 64 << 10
 
 // An Encoder makes records. Each result lasts until its next call. The zero Encoder is ready for use.
-type Encoder struct{ plain, compressed []byte }
+type Encoder struct{ plain, compressed, change, outline, encrypted []byte }
 
 // Encode is [Encoder.Encode] for a caller that keeps the result.
-func Encode(r Record) []byte { return new(Encoder).Encode(r) }
+func Encode(r Record, key *crypt.Key) []byte { return new(Encoder).Encode(r, key) }
 
-// Encode returns a record as the log holds it.
-func (e *Encoder) Encode(r Record) []byte { return e.finish(r, r.append(e.plain[:0])) }
+// Encode returns a record as the log holds it. The key is nil unless the tenant is encrypted.
+func (e *Encoder) Encode(r Record, key *crypt.Key) []byte {
+	return e.finish(r, r.append(e.plain[:0]), key)
+}
 
 // EncodeDraft is Encode for a receipt and the change that a writer has drafted, which it seals with no copy.
 func (e *Encoder) EncodeDraft(ctx context.Context, receipt receipt.Receipt, w *pages.Writer) ([]byte, error) {
 	r := Record{Receipt: receipt}
-	plain, err := w.Seal(ctx, r.append(e.plain[:0]))
+	before := r.append(e.plain[:0])
+	plain, err := w.Seal(ctx, before)
 	if err != nil {
 		return nil, err
 	}
-	return e.finish(r, plain), nil
+	r.Change = plain[len(before):]
+	return e.finish(r, plain, w.Key()), nil
 }
 
 func (r Record) append(b []byte) []byte {
@@ -64,23 +70,28 @@ func (r Record) append(b []byte) []byte {
 }
 
 // finish is the last step in making any record, as the first line of [Decode] is the first in reading one.
-func (e *Encoder) finish(r Record, plain []byte) []byte {
+func (e *Encoder) finish(r Record, plain []byte, key *crypt.Key) []byte {
 	if cap(plain) <= maxKept {
 		e.plain = plain
 	}
-	if r.Settings != nil {
-		return plain
+	finished, shorter := plain, false
+	if r.Settings == nil {
+		if e.compressed, shorter = compress(e.compressed[:0], plain); shorter {
+			finished = e.compressed
+		}
 	}
-	var shorter bool
-	if e.compressed, shorter = compress(e.compressed[:0], plain); shorter {
-		return e.compressed
+	if key != nil {
+		return e.encrypt(key, r, finished)
 	}
-	return plain
+	return finished
 }
 
 // Decode reads a record of any release. The result may point into b.
-func Decode(b []byte) (Record, error) {
-	b, err := expand(b)
+func Decode(b []byte, key *crypt.Key) (Record, error) {
+	b, err := decrypt(b, key)
+	if err == nil {
+		b, err = expand(b)
+	}
 	if err != nil {
 		return Record{}, err
 	}

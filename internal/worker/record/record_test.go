@@ -12,7 +12,7 @@ import (
 )
 
 func TestTheOldestLevelKeepsItsForms(t *testing.T) {
-	leveltest.Keeps(t, "64f08d7f1d530243", func(s *settings.Settings) []byte { return Encode(Record{Settings: s}) })
+	leveltest.Keeps(t, "64f08d7f1d530243", func(s *settings.Settings) []byte { return Encode(Record{Settings: s}, nil) })
 }
 
 var answered = receipt.New(receipt.ClientKey(receipt.Plain, "k", 1), receipt.Print{}, []byte("answer"), nil)
@@ -25,7 +25,7 @@ func TestEachFormHasTheBytesThatReleasesStored(t *testing.T) {
 		"8200006162":             {Settings: &settings.Settings{}, Change: []byte("ab")},
 		"8366080100611101150053": {Change: bytes.Repeat([]byte("a"), 100)},
 	} {
-		if got := hex.EncodeToString(Encode(r)); got != want {
+		if got := hex.EncodeToString(Encode(r, nil)); got != want {
 			t.Errorf("%+v became %s, and not %s", r, got, want)
 		}
 	}
@@ -34,18 +34,18 @@ func TestEachFormHasTheBytesThatReleasesStored(t *testing.T) {
 func FuzzRecord(f *testing.F) {
 	s := &settings.Settings{Epoch: 3}
 	for _, r := range []Record{{Receipt: answered, Change: make([]byte, 200)}, {Settings: s}, {answered, s, []byte("a change")}} {
-		if got, err := Decode(Encode(r)); err != nil || !same(got, r) {
+		if got, err := Decode(Encode(r, nil), nil); err != nil || !same(got, r) {
 			f.Errorf("%+v came back as %+v, %v", r, got, err)
 		}
-		f.Add(Encode(r))
+		f.Add(Encode(r, nil))
 	}
 	var reused Encoder
 	f.Fuzz(func(t *testing.T, b []byte) {
-		r, err := Decode(b)
+		r, err := Decode(b, nil)
 		if err != nil {
 			return
 		}
-		if again, err := Decode(reused.Encode(r)); err != nil || !same(again, r) {
+		if again, err := Decode(reused.Encode(r, nil), nil); err != nil || !same(again, r) {
 			t.Errorf("%+v came back as %+v, %v", r, again, err)
 		}
 		r.Receipt.Hash = 0 // or the answer would be refused unread

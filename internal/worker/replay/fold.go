@@ -56,12 +56,12 @@ func Fold(ctx context.Context, cache *pages.Cache, name string, head lease.Head,
 // cutsOf returns the txids at which to checkpoint the records that follow base. The last is that of the last record.
 func cutsOf(base lease.TXID, records [][]byte) (cuts []lease.TXID, _ error) {
 	log, last := record.After(base, records), base+lease.TXID(len(records))
-	uploaded, err := pages.Log(log.Changes).LastUploaded(base, last)
+	uploaded, err := pages.Log(log.ChangeOutlines).LastUploaded(base, last)
 	if err != nil {
 		return nil, err
 	}
 	var bytes int
-	err = log.Changes(base, last-1, func(txid lease.TXID, change []byte) error {
+	err = log.ChangeOutlines(base, last-1, func(txid lease.TXID, change []byte) error {
 		// Only a change has a date. A checkpoint at any other record would get today's, ahead of the commits after it.
 		if bytes += record.Size(records[txid-base-1]); bytes >= SpanBytes && txid >= uploaded && len(change) > 0 {
 			cuts, bytes = append(cuts, txid), 0

@@ -64,7 +64,7 @@ func (b *backedUp) write(size int) {
 func (b *backedUp) log(r receipt.Receipt) {
 	change, err := b.writer.Record(b.Context())
 	b.check(err)
-	b.records = append(b.records, record.Encode(record.Record{Receipt: r, Change: change}))
+	b.records = append(b.records, record.Encode(record.Record{Receipt: r, Change: change}, nil))
 }
 
 // restore folds the records under a new lease. A cut forces a checkpoint after so many, where 0.4.0 made one.

@@ -3,6 +3,7 @@ package replay
 import (
 	"context"
 
+	"paddock/internal/base/crypt"
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagefile"
@@ -12,15 +13,31 @@ import (
 type History struct {
 	pagefile.Manifest
 	Blocks pagefile.Blocks
+
+	unlock func(context.Context) (*crypt.Key, error) // nil for one that is to give only outlines
 }
 
-// HistoryOf returns the history of a tenant in storage. It reads nothing.
+// Unlock returns the tenant's key, or nil, and has the blocks give their content from now on.
+func (h History) Unlock(ctx context.Context) (*crypt.Key, error) {
+	if h.unlock == nil || !h.Encrypted() {
+		return nil, nil
+	}
+	return h.unlock(ctx)
+}
+
+// HistoryOf returns the history of a tenant in storage. It reads nothing. It asks for the tenant's key only when changes are read.
 func HistoryOf(cache *pages.Cache, name string, head lease.Head) (History, error) {
 	files, manifest, err := cache.Files(name, head)
 	if err != nil {
 		return History{}, err
 	}
-	return History{manifest, files.Blocks}, nil
+	return History{manifest, files.Blocks, func(ctx context.Context) (*crypt.Key, error) {
+		key, err := cache.Key(ctx, name, head)
+		if err == nil {
+			files.Unlock(key)
+		}
+		return key, err
+	}}, nil
 }
 
 // Search is [pagefile.Blocks.Search].
@@ -60,6 +77,9 @@ type Cursor struct {
 // Read passes fn the next changes, up to a block of them, and moves the cursor on. The bytes are valid during the call.
 // The cursor must be within the history, and before its end.
 func (h History) Read(ctx context.Context, c *Cursor, fn func(lease.TXID, []byte) error) error {
+	if _, err := h.Unlock(ctx); err != nil {
+		return err
+	}
 	if len(c.span) == 0 {
 		_, next, err := h.Around(ctx, c.TXID)
 		if err != nil {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"paddock/internal/base/clock"
+	"paddock/internal/base/crypt"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
 	"paddock/internal/worker/pages"
@@ -49,6 +50,7 @@ type State struct {
 	Replayed int64
 
 	source Source
+	key    *crypt.Key // until there is a DB, which then has it
 	clock  *clock.Clock
 	opened time.Time
 	booked lease.TXID // up to which the book is saved
@@ -58,6 +60,9 @@ type State struct {
 func Open(ctx context.Context, cache *pages.Cache, source Source, last lease.TXID) (*State, error) {
 	s := &State{source: source, clock: cache.Clock()}
 	var err error
+	if s.key, err = cache.KeyToOpen(ctx, source.Name, source.Head); err != nil {
+		return nil, err
+	}
 	if s.DB, err = cache.Open(ctx, s.pagesUpTo(last)); err != nil {
 		return nil, err
 	}
@@ -69,10 +74,22 @@ func Open(ctx context.Context, cache *pages.Cache, source Source, last lease.TXI
 }
 
 func (s *State) pagesUpTo(last lease.TXID) pages.Source {
+	log := s.source.Log
 	return pages.Source{
-		Name: s.source.Name, Head: s.source.Head, Last: last, Log: s.source.Log.Changes,
+		Name: s.source.Name, Head: s.source.Head, Last: last,
+		Log: func(after, upTo lease.TXID, fn func(lease.TXID, []byte) error) error {
+			return log.Changes(s.Key())(after, upTo, fn)
+		},
 		Lease: s.source.Lease, Renew: s.source.Renew, Store: s.storePages,
 	}
+}
+
+// Key returns the tenant's, or nil.
+func (s *State) Key() *crypt.Key {
+	if s.DB == nil {
+		return s.key
+	}
+	return s.DB.Key()
 }
 
 // openRest takes the receipts and the settings from the head, and brings them up to the pages.
@@ -144,7 +161,7 @@ func (s *State) Advance(ctx context.Context, last lease.TXID) error {
 	// Each record is read once, unless the book gets crowded: it can't be saved in the middle of a batch of changes.
 	noted := s.DB.TXID()
 	changes := func(after, upTo lease.TXID, fn func(lease.TXID, []byte) error) error {
-		return s.source.Log.Records(after, upTo, func(txid lease.TXID, r record.Record) error {
+		return s.source.Log.Records(s.Key(), after, upTo, func(txid lease.TXID, r record.Record) error {
 			if txid == noted+1 && !s.crowded() {
 				s.note(txid, r)
 				noted++
@@ -181,7 +198,7 @@ func (s *State) replayRest(ctx context.Context, after, last lease.TXID) error {
 	if last <= after {
 		return nil
 	}
-	return s.source.Log.Records(after, last, func(txid lease.TXID, r record.Record) error {
+	return s.source.Log.Records(s.Key(), after, last, func(txid lease.TXID, r record.Record) error {
 		if s.note(txid, r); !s.crowded() {
 			return nil
 		}

@@ -60,7 +60,7 @@ func TestEveryWayThroughALogGivesTheWritersTenantAndItsHistory(t *testing.T) {
 			} else {
 				b.write(1 + dice.IntN(150<<10))
 			}
-			r, err := record.Decode(b.records[txid-1])
+			r, err := record.Decode(b.records[txid-1], nil)
 			if b.check(err); len(r.Change) > 0 {
 				changes[txid] = r.Change
 			}
@@ -73,7 +73,7 @@ func TestEveryWayThroughALogGivesTheWritersTenantAndItsHistory(t *testing.T) {
 				want.Epoch++
 				r.Settings = &settings.Settings{Epoch: want.Epoch}
 			}
-			b.records[txid-1] = record.Encode(r)
+			b.records[txid-1] = record.Encode(r, nil)
 		}
 		for way, head := range map[string]lease.Head{"a fold": b.restore(), "steps": b.replayInSteps(dice)} {
 			cache := b.cache()

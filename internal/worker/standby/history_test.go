@@ -218,7 +218,7 @@ func (w *world) commit(content []byte, revokes bool) {
 		m.epoch++
 		r.Settings = &settings.Settings{Epoch: m.epoch}
 	}
-	m.record = record.Encode(r)
+	m.record = record.Encode(r, nil)
 	m.Tenant, m.Pos = w.head.Tenant, before.Pos.Next(m.record)
 	w.writer.Book.Add(m.Pos.TXID, r.Receipt, w.writer.Now())
 	draft.Apply(m.Pos.TXID)

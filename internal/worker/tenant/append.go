@@ -78,7 +78,7 @@ func (d *data) commitProgress(ctx context.Context, w *pages.Writer, by *attempt,
 	}
 	settings := *d.t.settings.Load()
 	settings.Migration = at(d.t.tenure.Last() + 1)
-	encoded := record.Encode(record.Record{Receipt: r, Settings: &settings, Change: change})
+	encoded := record.Encode(record.Record{Receipt: r, Settings: &settings, Change: change}, d.db.Key())
 	return d.appendLocked(encoded, r, sender, func(txid lease.TXID) {
 		d.configure(func(s *Settings) { *s = settings })
 		w.Apply(txid)
@@ -96,7 +96,7 @@ func (d *data) settingsApplied() *Settings {
 // an open transaction nor ends one.
 func (d *data) note(ctx context.Context, r receipt.Receipt) (txid lease.TXID, err error) {
 	err = d.t.do(ctx, lifecycle.Append, func() (err error) {
-		txid, err = d.append(record.Encode(record.Record{Receipt: r}), r, nil, d.db.Advance)
+		txid, err = d.append(record.Encode(record.Record{Receipt: r}, d.db.Key()), r, nil, d.db.Advance)
 		return err
 	})
 	return txid, err
@@ -114,7 +114,7 @@ func (d *data) appendSettings(r receipt.Receipt, change func(*Settings)) error {
 	defer d.appending.Unlock()
 	settings := *d.t.settings.Load()
 	change(&settings)
-	_, err := d.appendLocked(record.Encode(record.Record{Receipt: r, Settings: &settings}), r, replication.Recipient{}, func(txid lease.TXID) {
+	_, err := d.appendLocked(record.Encode(record.Record{Receipt: r, Settings: &settings}, d.db.Key()), r, replication.Recipient{}, func(txid lease.TXID) {
 		d.configure(func(s *Settings) { *s = settings }) // before any later record, and before any read shows this one
 		d.db.Advance(txid)
 	})

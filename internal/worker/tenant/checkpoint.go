@@ -56,7 +56,7 @@ func (s *saver) dateBacklog() {
 	}
 	manifest, _ := pagefile.ParseManifest(head.Manifest)
 	oldest := manifest.Latest.Time // stands in for a record that has no date, or can't be read
-	_ = s.t.log().Changes(head.TXID, head.TXID+1, func(_ lease.TXID, change []byte) error {
+	_ = s.t.log().ChangeOutlines(head.TXID, head.TXID+1, func(_ lease.TXID, change []byte) error {
 		made, err := pages.ChangeTime(change)
 		if err == nil {
 			oldest = made

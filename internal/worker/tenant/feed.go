@@ -63,7 +63,7 @@ func (t *tenant) fill(tail *commits.Tail) error {
 	var size int
 	return t.tenure.Records(tail.After, tail.Last, func(_ lease.TXID, b []byte) error {
 		b = bytes.Clone(b)
-		r, err := record.Decode(b)
+		r, err := record.Outline(b)
 		tail.Records = append(tail.Records, commits.Record{Bytes: b, Change: r.Change})
 		if size += record.Size(b); err == nil && size >= tailBytes {
 			return errTailFull

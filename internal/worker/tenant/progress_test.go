@@ -24,7 +24,7 @@ func TestAMigrationOrARestoreIsOneRecordWithItsCount(t *testing.T) {
 	lastRecordHas := func(level int) {
 		t.Helper()
 		last := a.tenure.Last()
-		must(0, a.log().Records(last-1, last, func(_ lease.TXID, r record.Record) error {
+		must(0, a.log().Outlines(last-1, last, func(_ lease.TXID, r record.Record) error {
 			if len(r.Change) == 0 || r.Settings == nil || r.Settings.Migration.Level != level {
 				t.Errorf("record %d has %d bytes of change, and the settings %+v", last, len(r.Change), r.Settings)
 			}

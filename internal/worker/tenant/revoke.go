@@ -74,7 +74,7 @@ func (t *tenant) logEpoch(after lease.TXID, epoch uint64) error {
 	}
 	var logged *Settings
 	last := t.tenure.Last()
-	err := t.log().Records(after, last, func(_ lease.TXID, r record.Record) error {
+	err := t.log().Outlines(after, last, func(_ lease.TXID, r record.Record) error {
 		if r.Settings != nil {
 			logged = r.Settings
 		}
@@ -84,5 +84,5 @@ func (t *tenant) logEpoch(after lease.TXID, epoch uint64) error {
 		return err
 	}
 	logged.Epoch = epoch
-	return t.tenure.Append(last+1, record.Encode(record.Record{Settings: logged}))
+	return t.tenure.Append(last+1, record.Encode(record.Record{Settings: logged}, nil))
 }

@@ -20,7 +20,7 @@ func TestNoAnswerNamesATXIDThatAReadCannotSeeYet(t *testing.T) {
 	}
 	a := f.workers[0].lookup("a")
 	d := a.data.Load()
-	must(d.append(record.Encode(record.Record{}), receipt.Receipt{}, nil, func(txid lease.TXID) {
+	must(d.append(record.Encode(record.Record{}, nil), receipt.Receipt{}, nil, func(txid lease.TXID) {
 		if first, second := txidOf("BEGIN CONCURRENT"), txidOf("SELECT * FROM t"); second < first {
 			t.Errorf("txid %d came after %d", second, first)
 		}

@@ -16,7 +16,7 @@ func TestOnlyShortFillersCompress(t *testing.T) {
 		if err != nil || len(body) < 8*size {
 			t.Fatalf("size %d gave %d bytes, %v", size, len(body), err)
 		}
-		if encoded := record.Encode(record.Record{Change: []byte(body)}); (len(encoded) < 8*size) != (size < shortFiller) {
+		if encoded := record.Encode(record.Record{Change: []byte(body)}, nil); (len(encoded) < 8*size) != (size < shortFiller) {
 			t.Errorf("a filler of size %d compresses to %d bytes", size, len(encoded))
 		}
 	}

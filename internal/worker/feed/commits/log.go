@@ -7,6 +7,7 @@ import (
 
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/pages"
+	"paddock/internal/worker/record"
 	"paddock/internal/worker/replay"
 )
 
@@ -83,7 +84,19 @@ func (l *log) fetch(ctx context.Context) error {
 	case at < t.After || at >= t.After+lease.TXID(len(t.Records)):
 		return l.adopt(l.history.Tail(ctx, t.Name, at))
 	}
+	key, err := l.stored.Unlock(ctx)
+	if err != nil {
+		return err
+	}
 	for _, r := range t.Records[at-t.After:] {
+		if record.Encrypted(r.Bytes) {
+			decoded, err := record.Decode(r.Bytes, key)
+			if err != nil {
+				l.queue = nil
+				return err
+			}
+			r.Change = decoded.Change
+		}
 		if at++; len(r.Change) > 0 {
 			l.queue = append(l.queue, entry{at, r.Change})
 		}

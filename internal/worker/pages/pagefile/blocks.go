@@ -6,19 +6,20 @@ import (
 )
 
 // Blocks returns the data of one tenant's blocks, once that has matched its checksum. Catalogs, sections and spans are all blocks.
+// Without the tenant's key, an encrypted one gives its outline. That is enough to follow a history, and to know which files it needs.
 type Blocks func(context.Context, Block) ([]byte, error)
 
 // A ReadFunc fills dst from one of a tenant's files. It may be called side by side.
 type ReadFunc func(ctx context.Context, id FileID, offset int64, dst []byte) error
 
-// Uncached reads blocks from files that aren't in storage, such as a backup's.
+// Uncached reads blocks from files that aren't in storage, such as a backup's. It has no key.
 func Uncached(read ReadFunc) Blocks {
 	return func(ctx context.Context, k Block) ([]byte, error) {
 		stored := make([]byte, k.at.len())
 		if err := read(ctx, k.file, int64(k.at.start), stored); err != nil {
 			return nil, err
 		}
-		data, err := decodeBlock(stored, k.hash)
+		data, err := decodeBlock(k, stored, nil)
 		if err != nil {
 			return nil, damageIn(k.file)
 		}

@@ -3,6 +3,7 @@ package pagefile
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"runtime"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"paddock/internal/base/buffer"
+	"paddock/internal/base/crypt"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 	"paddock/internal/worker/admit"
@@ -51,6 +53,7 @@ type Builder struct {
 	NamedAfter lease.Number
 
 	files   *Files
+	key     *crypt.Key
 	lease   func() lease.Number
 	ctx     context.Context
 	uploads *errgroup.Group
@@ -67,11 +70,12 @@ type stream struct {
 	buf     *[]byte // nil between files
 	logEnd  uint32  // in this file
 	counted int     // of buf, in the builder's buffered
+	packed  []byte  // what is about to be encrypted
 }
 
 // NewBuilder starts a catalog. current returns the lease number, which may rise meanwhile. The caller closes it.
 func (f *Files) NewBuilder(ctx context.Context, current func() lease.Number) *Builder {
-	b := &Builder{files: f, lease: current}
+	b := &Builder{files: f, key: f.Key(), lease: current}
 	b.stream.builder = b
 	b.uploads, b.ctx = errgroup.WithContext(ctx)
 	b.uploads.SetLimit(uploads)
@@ -95,14 +99,18 @@ func (b *Builder) Close() { b.memory.Release() }
 
 func (s *stream) full() bool { return s.buf != nil && len(*s.buf) >= fileTarget }
 
-// write adds data to the current file, however full that is, or to a new one if there is none.
-func (s *stream) write(data []byte, compress codec) extent {
+// write adds what encode makes of data to the current file, however full that is, or to a new one if there is none.
+// That takes at most the given room.
+func (s *stream) write(data []byte, encode codec, most int) extent {
 	if s.buf == nil {
 		s.file = FileID{Lease: cmp.Or(s.builder.NamedAfter, s.builder.lease()), Seq: s.builder.files.store.nextSeq()}
+		if s.builder.key != nil {
+			s.file.Seq += encryptedSeq
+		}
 		s.buf, s.logEnd = fileBuffers.get(0), 0
 		*s.buf = append(*s.buf, fileFormat)
 	}
-	start, most := len(*s.buf), maxEncoded(len(data))
+	start := len(*s.buf)
 	if cap(*s.buf)-start < most {
 		size := 2 * start
 		if size > fileTarget/4 { // it will most likely fill up
@@ -114,15 +122,43 @@ func (s *stream) write(data []byte, compress codec) extent {
 		*s.buf = buffer.Append(buffer.Take(size+most), old)
 		buffer.Release(old)
 	}
-	*s.buf = compress(*s.buf, data)
+	*s.buf = encode(*s.buf, data)
 	if len(*s.buf)/buffer.Piece != start/buffer.Piece {
 		runtime.Gosched() // a large file takes tens of milliseconds
 	}
 	return extent{uint32(start), uint32(len(*s.buf))}
 }
 
-func (s *stream) block(data []byte, compress codec) Block {
-	at := s.write(data, compress)
+// piece writes part of a page or of a node.
+func (s *stream) piece(data []byte, compress codec) extent {
+	key := s.builder.key
+	if key == nil {
+		return s.write(data, compress, maxEncoded(len(data)))
+	}
+	s.packed = compress(slices.Grow(s.packed[:0], maxEncoded(len(data))), data)
+	return s.write(s.packed, func(dst, packed []byte) []byte { return key.Encrypt(dst, packed, nil) }, len(s.packed)+crypt.Overhead)
+}
+
+// envelope writes an encrypted block.
+func (s *stream) envelope(data, outline []byte, compress codec) extent {
+	s.packed = slices.Grow(s.packed[:0], maxEncoded(len(outline))+maxEncoded(len(data)))
+	if len(outline) > 0 {
+		s.packed = compress(s.packed, outline)
+	}
+	n := len(s.packed)
+	s.packed = compress(s.packed, data)
+	enclose := func(dst, packed []byte) []byte { return s.builder.key.Enclose(dst, packed[:n], packed[n:]) }
+	return s.write(s.packed, enclose, len(s.packed)+binary.MaxVarintLen32+crypt.Overhead)
+}
+
+// block leaves the outline out unless the tenant is encrypted. Then it is all that stays in the clear.
+func (s *stream) block(data, outline []byte, compress codec) Block {
+	var at extent
+	if s.builder.key == nil {
+		at = s.write(data, compress, maxEncoded(len(data)))
+	} else {
+		at = s.envelope(data, outline, compress)
+	}
 	return Block{s.file, at, xxh3.Hash((*s.buf)[at.start:at.end])}
 }
 
@@ -153,6 +189,9 @@ func (s *stream) flush() {
 }
 
 func (b *Builder) put(id FileID, content []byte) error {
+	if b.files.own.Encrypted && b.key == nil {
+		return crypt.ErrNoKey
+	}
 	for {
 		n := b.lease()
 		err := b.files.store.storage.PutFile(b.ctx, b.files.own.Name, n, id.String(), content)
@@ -169,16 +208,19 @@ func (b *Builder) codec() codec {
 	return quick
 }
 
-func (b *Builder) block(data []byte, compress codec) Block {
+// Encrypts says whether the builder has a key, and so needs outlines.
+func (b *Builder) Encrypts() bool { return b.key != nil }
+
+func (b *Builder) block(data, outline []byte, compress codec) Block {
 	if b.stream.full() {
 		b.stream.flush()
 	}
-	return b.stream.block(data, compress)
+	return b.stream.block(data, outline, compress)
 }
 
 // AddLog stores one piece of a span. All pieces come first, and then [Builder.EndLog].
-func (b *Builder) AddLog(piece []byte) Block {
-	k := b.block(piece, b.codec())
+func (b *Builder) AddLog(piece, outline []byte) Block {
+	k := b.block(piece, outline, b.codec())
 	b.stream.logEnd = k.at.end
 	return k
 }
@@ -194,19 +236,23 @@ func (b *Builder) EndLog() {
 func (b *Builder) Add(data []byte) []Block {
 	var blocks []Block
 	for piece := range slices.Chunk(data, BlockSize) {
-		blocks = append(blocks, b.block(piece, quick))
+		blocks = append(blocks, b.block(piece, nil, quick))
 	}
 	return blocks
 }
 
 // Finish stores the catalog and waits until every file is durable. preload is for the [Manifest].
 func (b *Builder) Finish(c Catalog) (catalog Block, preload uint32, err error) {
-	catalog, err = b.finish(c.bytes(), quick)
+	var outline []byte
+	if b.Encrypts() {
+		outline = c.outline().bytes()
+	}
+	catalog, err = b.finish(c.bytes(), outline, quick)
 	return catalog, b.stream.logEnd, err
 }
 
-func (b *Builder) finish(data []byte, compress codec) (Block, error) {
-	last := b.block(data, compress)
+func (b *Builder) finish(data, outline []byte, compress codec) (Block, error) {
+	last := b.block(data, outline, compress)
 	b.stream.flush()
 	defer Waiting(b.ctx)()
 	defer b.Close()

@@ -88,6 +88,28 @@ func (f *Files) Retire(old, next Catalog) {
 	}
 }
 
+// outline returns the catalog without the checksums that come from the pages, by which a guess at those could be tested.
+// No page can be read through it: it keeps the places of the branches, but no node has their hash.
+func (c Catalog) outline() Catalog {
+	im := *c.Image
+	im.Sum, im.branches = 0, slices.Clone(im.branches)
+	for i := range im.branches {
+		im.branches[i].hash = min(im.branches[i].hash, standIn)
+	}
+	c.Image = &im
+	return c
+}
+
+// Plain says whether any page or section lies in a file of the tenant's own that isn't encrypted.
+func (c Catalog) Plain() bool {
+	for id := range c.extents() {
+		if id.plain() {
+			return true
+		}
+	}
+	return false
+}
+
 // Format 1 has no patches. Only a catalog with a date in doubt has format 3.
 const catalogFormat = 3
 

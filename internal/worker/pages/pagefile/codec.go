@@ -11,6 +11,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/zeebo/xxh3"
 
+	"paddock/internal/base/crypt"
 	"paddock/internal/storage"
 )
 
@@ -75,12 +76,21 @@ func decompress(room, stored []byte) ([]byte, error) {
 	return s2.Decode(room, stored)
 }
 
-func decodeBlock(stored []byte, hash uint64) ([]byte, error) {
-	if xxh3.Hash(stored) != hash {
+// decodeBlock gives only the outline of an encrypted block if there is no key.
+func decodeBlock(k Block, stored []byte, key *crypt.Key) (data []byte, err error) {
+	switch {
+	case xxh3.Hash(stored) != k.hash:
 		return nil, errChecksum
+	case !k.file.Encrypted():
+	case key == nil:
+		stored, err = crypt.Outline(stored)
+	default:
+		stored, err = key.Disclose(stored)
 	}
-	data, err := decompress(nil, stored)
-	if err != nil {
+	if err != nil || len(stored) == 0 {
+		return nil, err
+	}
+	if data, err = decompress(nil, stored); err != nil {
 		return nil, fmt.Errorf("decompress: %w", err)
 	}
 	return data, nil

@@ -120,10 +120,17 @@ func staleVictims(files []usage, n lease.Number) map[int]bool {
 }
 
 // StaleSections returns the sections that the next round of a compaction under lease n is to store again.
-func (c Catalog) StaleSections(n lease.Number) (names []string) {
+func (c Catalog) StaleSections(n lease.Number) []string {
+	return c.sectionsToMove(func(first Block) bool { return first.file.Lease < n })
+}
+
+// PlainSections returns those that the next round of a conversion is to store again.
+func (c Catalog) PlainSections() []string { return c.sectionsToMove(Block.Plain) }
+
+func (c Catalog) sectionsToMove(unwanted func(first Block) bool) (names []string) {
 	moved := 0
 	for _, name := range slices.Sorted(maps.Keys(c.Sections)) {
-		if blocks := c.Sections[name]; len(blocks) > 0 && blocks[0].file.Lease < n && moved < moveBudget {
+		if blocks := c.Sections[name]; len(blocks) > 0 && unwanted(blocks[0]) && moved < moveBudget {
 			names = append(names, name)
 			for _, k := range blocks {
 				moved += k.at.len()
@@ -136,4 +143,13 @@ func (c Catalog) StaleSections(n lease.Number) (names []string) {
 // Compacted says whether a compaction under lease n has nothing left to move.
 func (c Catalog) Compacted(n lease.Number) bool {
 	return len(staleVictims(c.Image.files, n))+len(c.StaleSections(n)) == 0
+}
+
+// addPlainVictims adds the files that aren't encrypted, until they have so many live bytes.
+func addPlainVictims(victims map[int]bool, files []usage, budget int) {
+	for slot, u := range files {
+		if u.live > 0 && u.file.plain() && budget > 0 {
+			victims[slot], budget = true, budget-u.live
+		}
+	}
 }

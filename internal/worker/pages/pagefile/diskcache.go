@@ -306,11 +306,11 @@ func (c *diskCache) forget(key fileKey, at extent) {
 }
 
 // purge erases from the disk the chunks of the owners that doomed picks, and whatever free slots hold.
-func (c *diskCache) purge(doomed func(lease.TenantID) bool) {
+func (c *diskCache) purge(doomed func(fileKey) bool) {
 	var slots []int
 	c.mu.Lock()
 	for slot := range c.slots {
-		if s := &c.slots[slot]; s.length > 0 && doomed(s.key.owner) {
+		if s := &c.slots[slot]; s.length > 0 && doomed(s.key.fileKey) {
 			c.unlink(slot)
 			slots = append(slots, slot)
 		}

@@ -52,7 +52,7 @@ func TestTheDiskCacheGivesBackWhatItWasGiven(t *testing.T) {
 			},
 			"read":   func(t *rapid.T) { read(draw(t)) },
 			"forget": func(t *rapid.T) { key, at, _ := draw(t); c.forget(key, at) },
-			"purge":  func(*rapid.T) { c.purge(func(owner lease.TenantID) bool { return owner[0] == 0 }) },
+			"purge":  func(*rapid.T) { c.purge(func(file fileKey) bool { return file.owner[0] == 0 }) },
 			"restart": func(t *rapid.T) {
 				key, at, data := draw(t)
 				had := read(key, at, data)

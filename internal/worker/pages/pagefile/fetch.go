@@ -268,7 +268,7 @@ func (f *Files) prefetch(ctx context.Context, id FileID, at, around extent) erro
 
 func (f *Files) readBlock(ctx context.Context, k Block, around extent) (data []byte, err error) {
 	err = f.read(ctx, k.file, k.at, around, func(stored []byte) (err error) {
-		data, err = decodeBlock(stored, k.hash)
+		data, err = decodeBlock(k, stored, f.Key())
 		return err
 	})
 	return data, err

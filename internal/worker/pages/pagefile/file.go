@@ -27,6 +27,18 @@ func (s *Store) nextSeq() uint64 {
 	return s.lastSeq.Add(1)
 }
 
+// encryptedSeq is added to the number of a file that is encrypted, so its name says so. A tenant never goes back to plain files.
+const encryptedSeq = 1 << 48
+
+// Encrypted says whether the file's pieces are encrypted, and its blocks are envelopes: see [crypt.Key.Enclose].
+func (id FileID) Encrypted() bool { return id.Seq >= encryptedSeq }
+
+// IsPlain says whether a name is that of a page file which isn't encrypted.
+func IsPlain(file string) bool {
+	id, ok := parseFileID(file)
+	return ok && !id.Encrypted()
+}
+
 func (id FileID) String() string { return fmt.Sprintf("%d-%d", id.Lease, id.Seq) }
 
 // Compare orders files by when they were written.
@@ -74,6 +86,11 @@ type Block struct {
 
 // Lease returns the number under which the block was stored.
 func (k Block) Lease() lease.Number { return k.file.Lease }
+
+// Plain says whether the block lies in a file of the tenant's own that isn't encrypted.
+func (k Block) Plain() bool { return k.file.plain() }
+
+func (id FileID) plain() bool { return id.Lease != 0 && !id.Shared && !id.Encrypted() }
 
 // Append encodes the block's address onto b.
 func (k Block) Append(b []byte) []byte { return wire.Fixed(k.at.append(k.file.append(b)), k.hash) }

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"paddock/internal/base/clock"
+	"paddock/internal/base/crypt"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/level"
 	"paddock/internal/base/wire"
@@ -22,7 +23,26 @@ type Manifest struct {
 	NextTime int64  // the latest time of the checkpoint after Oldest, if there is one
 	Tags     Tags   `leveltest:"zero"`
 	began    int64  `leveltest:"zero"` // the time of checkpoint 0, if that has expired at level 4 or later
+
+	// Key names that of an encrypted tenant. It never changes once a head has it.
+	Key crypt.KeyID `leveltest:"zero"`
+	// EncryptedFrom is the first checkpoint that has nothing in a plain file, or [Converting]. It counts only with a Key.
+	EncryptedFrom uint64 `leveltest:"zero"`
 }
+
+// Converting is [Manifest.EncryptedFrom] while the latest checkpoint has plain files.
+const Converting = math.MaxUint64
+
+// Encrypted says whether the tenant has a key.
+func (m Manifest) Encrypted() bool { return m.Key != crypt.KeyID{} }
+
+// Converted says whether the tenant's content and tags are all in encrypted files. Its history needn't be.
+func (m Manifest) Converted() bool {
+	return m.Encrypted() && m.EncryptedFrom != Converting && !m.Tags.Plain()
+}
+
+// AllEncrypted says whether its history is too.
+func (m Manifest) AllEncrypted() bool { return m.Converted() && m.Oldest.Number >= m.EncryptedFrom }
 
 // NewManifest returns the manifest of a tenant that is created at the given time, with the catalog's content.
 func NewManifest(catalog Block, time clock.Date) Manifest {
@@ -51,7 +71,7 @@ func (m Manifest) Extend(txid lease.TXID, time clock.Date, catalog Block, preloa
 
 // At returns a manifest for reading one of m's checkpoints.
 func (m Manifest) At(checkpoint Link) Manifest {
-	return Manifest{Template: m.Template, Latest: checkpoint, Preload: math.MaxUint32, Oldest: checkpoint}
+	return Manifest{Template: m.Template, Latest: checkpoint, Preload: math.MaxUint32, Oldest: checkpoint, Key: m.Key}
 }
 
 // Began returns a time that isn't after the tenant's creation. It is 0 if that expired before level 4.
@@ -69,15 +89,18 @@ func (m Manifest) Before(now clock.Date) Manifest {
 	return m
 }
 
-// Only a manifest with a date in doubt has format 2, and only one with what came with level 4 has format 3.
-const doubtFormat, manifestFormat = 2, 3
+// Only a manifest with a date in doubt has format 2, only one with what came with level 4 has format 3, and only one with a key has format 4.
+const doubtFormat, tagsFormat, manifestFormat = 2, 3, 4
 
 // Bytes encodes the manifest.
 func (m Manifest) Bytes() []byte {
 	format, doubt := byte(1), m.Latest.inDoubt() || m.Oldest.inDoubt()
-	if m.Tags != (Tags{}) || m.began != 0 {
+	switch {
+	case m.Encrypted():
 		format, doubt = manifestFormat, true
-	} else if doubt {
+	case m.Tags != (Tags{}) || m.began != 0:
+		format, doubt = tagsFormat, true
+	case doubt:
 		format = doubtFormat
 	}
 	b := wire.Bytes(append(level.Pose(make([]byte, 0, 128)), format), m.Template.Name)
@@ -85,9 +108,12 @@ func (m Manifest) Bytes() []byte {
 		b = append(b, m.Template.ID[:]...)
 	}
 	b = wire.Int(m.Oldest.append(wire.Uint(m.Latest.append(b, doubt), m.Preload), doubt), m.NextTime)
-	if format == manifestFormat {
+	if format >= tagsFormat {
 		b = wire.Int(wire.Uint(m.Tags.Table.Append(wire.Int(b, m.began)), m.Tags.Stamp), m.Tags.NextEnd)
 		b = wire.Uint(b, m.Tags.Orders)
+	}
+	if format == manifestFormat {
+		b = wire.Bool(wire.Uint(append(b, m.Key[:]...), m.EncryptedFrom), m.Tags.Encrypted)
 	}
 	return b
 }
@@ -106,8 +132,12 @@ func ParseManifest(b []byte) (m Manifest, err error) {
 	}
 	m.Latest, m.Preload = readLink(r, doubt), uint32(r.Uint())
 	m.Oldest, m.NextTime = readLink(r, doubt), r.Int()
+	if format >= tagsFormat {
+		m.began, m.Tags = r.Int(), Tags{Table: ReadBlock(r), Stamp: r.Uint(), NextEnd: r.Int(), Orders: r.Uint()}
+	}
 	if format == manifestFormat {
-		m.began, m.Tags = r.Int(), Tags{ReadBlock(r), r.Uint(), r.Int(), r.Uint()}
+		copy(m.Key[:], r.Take(len(m.Key)))
+		m.EncryptedFrom, m.Tags.Encrypted = r.Uint(), r.Bool()
 	}
 	if err := r.Close(); err != nil {
 		return Manifest{}, fmt.Errorf("read the manifest: %w", err)

@@ -101,6 +101,6 @@ func (n Needed) AddTo(needs Needs) Needs {
 // OnlyTags returns a manifest that needs no file but those of m's tags.
 func (m Manifest) OnlyTags() Manifest {
 	only := NewManifest(Block{}, clock.At(m.Began())) // which says what tags of its group are from before its time
-	only.Template, only.Tags = m.Template, m.Tags
+	only.Template, only.Tags, only.Key = m.Template, m.Tags, m.Key
 	return only
 }

@@ -174,7 +174,7 @@ func TestAPatchedPageTakesOneRoundOfReads(t *testing.T) {
 			time.Sleep(time.Second)
 			return run(ctx)
 		})
-		c.files.store.disk.purge(func(lease.TenantID) bool { return true })
+		c.files.store.disk.purge(func(fileKey) bool { return true })
 		start := time.Now()
 		_, err := c.files.ReadPage(t.Context(), c.image, number, new(Page))
 		c.must(err)

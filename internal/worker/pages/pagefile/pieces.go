@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"paddock/internal/base/crypt"
 	"paddock/internal/worker/pages/delta"
 )
 
@@ -31,10 +32,15 @@ type assembly struct {
 
 var assemblies = sync.Pool{New: func() any { return new(assembly) }}
 
-func (a *assembly) keep(i int) func(stored []byte) error {
-	return func(stored []byte) error {
-		a.stored[i] = append(a.stored[i][:0], stored...)
-		return nil
+// keep takes a piece from a file, and decrypts it if need be.
+func (a *assembly) keep(i int, from FileID, key *crypt.Key) func(stored []byte) error {
+	return func(stored []byte) (err error) {
+		if from.Encrypted() {
+			a.stored[i], err = key.Decrypt(a.stored[i][:0], stored, nil)
+		} else {
+			a.stored[i] = append(a.stored[i][:0], stored...)
+		}
+		return err
 	}
 }
 
@@ -90,11 +96,16 @@ func (f *Files) assemble(ctx context.Context, im *Image, r ref, dst []byte, a *a
 	if err := im.check(r); err != nil {
 		return err
 	}
+	if f.own.Encrypted && f.Key() == nil {
+		return crypt.ErrNoKey
+	}
 	pieces := r.pieces()
 	if len(pieces) == 1 {
 		u := &im.files[pieces[0].slot()]
 		return f.read(ctx, u.file, pieces[0].extent(), u.pages, func(stored []byte) error {
-			_ = a.keep(0)(stored) // which accepts anything
+			if err := a.keep(0, u.file, f.Key())(stored); err != nil {
+				return err
+			}
 			return a.decode(r, dst)
 		})
 	}
@@ -122,7 +133,7 @@ func (f *Files) assembleCached(im *Image, r ref, dst []byte, a *assembly) bool {
 // gatherCached returns the indexes of the pieces that it didn't find.
 func (f *Files) gatherCached(im *Image, r ref, a *assembly) (missing []int) {
 	for i, p := range r.pieces() {
-		if !f.readCached(im.files[p.slot()].file, p.extent(), a.keep(i)) {
+		if id := im.files[p.slot()].file; !f.readCached(id, p.extent(), a.keep(i, id, f.Key())) {
 			missing = append(missing, i)
 		}
 	}
@@ -139,7 +150,9 @@ func (f *Files) gather(ctx context.Context, im *Image, r ref, a *assembly) error
 	for _, i := range missing {
 		p := r.places[i]
 		u := &im.files[p.slot()]
-		fetches.Go(func() error { return f.read(WithWait(ctx, nil), u.file, p.extent(), u.pages, a.keep(i)) })
+		fetches.Go(func() error {
+			return f.read(WithWait(ctx, nil), u.file, p.extent(), u.pages, a.keep(i, u.file, f.Key()))
+		})
 	}
 	return fetches.Wait()
 }

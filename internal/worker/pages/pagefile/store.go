@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
+	"paddock/internal/base/crypt"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/room"
@@ -104,7 +105,12 @@ func (s *Store) Latency() time.Duration { return s.latency.least() }
 // Purge removes all that is cached of the tenants and templates that doomed picks.
 func (s *Store) Purge(doomed func(lease.TenantID) bool) {
 	s.nodes.purge(doomed)
-	s.disk.purge(doomed)
+	s.disk.purge(func(file fileKey) bool { return doomed(file.owner) })
+}
+
+// PurgePlain removes from the disk cache the files that tenants had before they were encrypted.
+func (s *Store) PurgePlain(encrypted func(lease.TenantID) bool) {
+	s.disk.purge(func(file fileKey) bool { return file.file.plain() && encrypted(file.owner) })
 }
 
 // An Owner is the name in storage that files lie beneath, and the tenant or template that has it.
@@ -112,6 +118,8 @@ type Owner struct {
 	Name string
 	ID   lease.TenantID
 	Born lease.Number // files of earlier leases belong to earlier tenants of the name
+	// Encrypted says that nothing may be written without a key.
+	Encrypted bool `leveltest:"zero"`
 }
 
 // Files reads and writes the files of one tenant, and reads those of its template.
@@ -122,7 +130,14 @@ type Files struct {
 	reads         *semaphore.Weighted
 	misses        misses
 	passing       *passing // may be nil
+	dataKey       atomic.Pointer[crypt.Key]
 }
+
+// Unlock has the files read and written with the tenant's key from now on. Catalogs that were read without it are outlines, with no pages.
+func (f *Files) Unlock(key *crypt.Key) { f.dataKey.Store(key) }
+
+// Key returns what [Files.Unlock] was given, or nil.
+func (f *Files) Key() *crypt.Key { return f.dataKey.Load() }
 
 // Files returns the way to one tenant's files.
 func (s *Store) Files(own, template Owner) *Files {

@@ -15,7 +15,12 @@ type Tags struct {
 	Stamp   uint64
 	NextEnd int64
 	Orders  uint64 // counts the changes of the table that an operator has been told of
+	// Encrypted says that the table is, and all its images.
+	Encrypted bool
 }
+
+// Plain says whether any of the tags has a file that isn't encrypted.
+func (t Tags) Plain() bool { return t.Table != Block{} && !t.Encrypted }
 
 // A TagTable has the images that a tenant keeps beside its history.
 type TagTable struct {
@@ -49,7 +54,8 @@ func (b Blocks) TagTable(ctx context.Context, of Tags) (TagTable, error) {
 }
 
 // PutTagTable stores a table of catalogs and notes in a file of its own, and closes the builder. old is the table that it replaces.
-func (b *Builder) PutTagTable(old TagTable, catalogs []Block, notes []byte) (Block, error) {
+// If the tenant is encrypted, a reader with no key gets the outline in place of the notes.
+func (b *Builder) PutTagTable(old TagTable, catalogs []Block, notes, outline []byte) (Block, error) {
 	files, counted := Needs{}, []Block(nil)
 	if !slices.ContainsFunc(old.Catalogs, func(k Block) bool { return !slices.Contains(catalogs, k) }) {
 		maps.Copy(files, old.Files)
@@ -66,7 +72,7 @@ func (b *Builder) PutTagTable(old TagTable, catalogs []Block, notes []byte) (Blo
 	for _, name := range slices.Sorted(maps.Keys(files)) {
 		data = wire.Int(wire.Bytes(data, name), files[name])
 	}
-	return b.finish(wire.Bytes(data, notes), tight)
+	return b.finish(wire.Bytes(slices.Clip(data), notes), wire.Bytes(slices.Clip(data), outline), tight)
 }
 
 // A Keep says that a rewrite makes a tag's image, and on what. The images of a tenant's tags are built on each other, and

@@ -2,8 +2,11 @@ package pagefile
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"paddock/internal/base/wire"
 )
@@ -13,6 +16,7 @@ type usage struct {
 	file  FileID
 	pages extent // where the file's pieces of pages and index nodes lie
 	live  int    // how many of those bytes the image refers to
+	hash  uint64 // of those bytes, if the file is encrypted, so that a backup can check them with no key
 
 	// The leaves that they were written for, ascending. Every catalog repeats its usages, so a long
 	// list is a block of the file instead.
@@ -45,6 +49,9 @@ func (u usage) append(b []byte) []byte {
 	if u.live > 0 && len(u.leaves) == 0 {
 		b = wire.Fixed(u.list.at.append(b), u.list.hash)
 	}
+	if u.file.Encrypted() {
+		b = wire.Fixed(b, u.hash)
+	}
 	return b
 }
 
@@ -52,6 +59,9 @@ func readUsage(r *wire.Reader) usage {
 	u := usage{file: readFileID(r), pages: readExtent(r), live: int(uint32(r.Uint())), leaves: readLeaves(r)}
 	if u.live > 0 && len(u.leaves) == 0 {
 		u.list = Block{u.file, readExtent(r), r.Fixed()}
+	}
+	if u.file.Encrypted() {
+		u.hash = r.Fixed()
 	}
 	return u
 }
@@ -89,7 +99,10 @@ func (o *output) add(leaf uint32, piece []byte, compress codec) place {
 		o.endUsage()
 		o.flush()
 	}
-	at := o.write(piece, compress)
+	at := o.piece(piece, compress)
+	if at.len() > nodeSize {
+		o.builder.uploads.Go(func() error { return errors.New("a piece has grown too long for its place in the index") })
+	}
 	if o.slot == noSlot {
 		o.slot = o.freeSlot()
 		o.image.files[o.slot] = usage{file: o.file, pages: at}
@@ -117,9 +130,13 @@ func (o *output) endUsage() {
 	if o.slot == noSlot {
 		return
 	}
-	if u := &o.image.files[o.slot]; len(u.leaves) > longList {
-		u.list, u.leaves = o.block(appendLeaves(nil, u.leaves), quick), nil
+	u := &o.image.files[o.slot]
+	if len(u.leaves) > longList {
+		u.list, u.leaves = o.block(appendLeaves(nil, u.leaves), nil, quick), nil
 		u.pages.end = u.list.at.end
+	}
+	if u.file.Encrypted() {
+		u.hash = xxh3.Hash((*o.buf)[u.pages.start:u.pages.end])
 	}
 	o.slot = noSlot
 }

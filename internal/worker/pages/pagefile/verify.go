@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"paddock/internal/base/parallel"
@@ -66,10 +67,33 @@ func (v *Verifier) Verify(ctx context.Context, k Block, withSpan bool) error {
 			}
 		}
 	}
-	if err = v.refs(ctx, c.Image, slices.Clone(c.Image.branches), 2); err == nil {
+	if k.file.Encrypted() {
+		err = v.encrypted(ctx, c.Image)
+	} else {
+		err = v.refs(ctx, c.Image, slices.Clone(c.Image.branches), 2)
+	}
+	if err == nil {
 		v.pass(c)
 	}
 	return err
+}
+
+// encrypted checks the pieces of each encrypted file all together. While a tenant is being converted it has plain files too,
+// and those are checked through the checkpoints from before.
+func (v *Verifier) encrypted(ctx context.Context, im *Image) error {
+	for _, u := range im.files {
+		if u.live == 0 || !u.file.Encrypted() || v.files[u.file] {
+			continue
+		}
+		data := make([]byte, u.pages.len())
+		if err := v.read(ctx, u.file, int64(u.pages.start), data); err != nil {
+			return err
+		}
+		if xxh3.Hash(data) != u.hash {
+			return damageIn(u.file)
+		}
+	}
+	return nil
 }
 
 // blocks returns all that the catalog names, but for other catalogs.
@@ -131,7 +155,7 @@ func (v *Verifier) refs(ctx context.Context, im *Image, refs []ref, levels int) 
 		a := assemblies.Get().(*assembly)
 		defer assemblies.Put(a)
 		for i, p := range r.pieces() {
-			_ = a.keep(i)(stored[p]) // which accepts anything
+			_ = a.keep(i, FileID{}, nil)(stored[p]) // which accepts anything from a plain file
 		}
 		if a.decode(r, version) != nil {
 			return damageIn(im.filesOf(r)...)

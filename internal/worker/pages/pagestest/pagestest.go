@@ -2,8 +2,10 @@
 package pagestest
 
 import (
+	"context"
 	"testing"
 
+	"paddock/internal/base/crypt"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
@@ -38,4 +40,15 @@ func New(t testing.TB) *pages.DB {
 		t.Fatal(err)
 	}
 	return db
+}
+
+// Keys are all at hand.
+type Keys map[crypt.KeyID]*crypt.Key
+
+// Held implements [pages.Keys].
+func (k Keys) Held(id crypt.KeyID) *crypt.Key { return k[id] }
+
+// Key implements [pages.Keys].
+func (k Keys) Key(context.Context, string, crypt.KeyID, []lease.Member) (*crypt.Key, error) {
+	return nil, crypt.ErrNoKey
 }

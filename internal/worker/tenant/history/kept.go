@@ -35,7 +35,7 @@ func ReadableTags(ctx context.Context, passed time.Time, of ...Source) (all []ta
 	for _, s := range of {
 		var table tags.Table
 		if s.Manifest.Tags.Table != (pagefile.Block{}) {
-			if table, err = s.Table(ctx); err != nil && !errors.Is(err, storage.ErrNoFile) && !errors.Is(err, pages.ErrCorrupt) {
+			if table, err = s.tableOutline(ctx); err != nil && !errors.Is(err, storage.ErrNoFile) && !errors.Is(err, pages.ErrCorrupt) {
 				return nil, err
 			}
 		}

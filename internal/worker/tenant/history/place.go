@@ -54,6 +54,18 @@ func (s Source) At(ctx context.Context, point Point) (*pages.DB, Place, error) {
 // Table reads the tenant's table of tags.
 func (s Source) Table(ctx context.Context) (tags.Table, error) {
 	h, err := replay.HistoryOf(s.Cache, s.Name, s.Head)
+	if err == nil && h.Tags.Table != (pagefile.Block{}) {
+		_, err = h.Unlock(ctx)
+	}
+	if err != nil {
+		return tags.Table{}, err
+	}
+	return tags.Read(ctx, h.Blocks, h.Tags)
+}
+
+// tableOutline needs no key. It lacks the digests of an encrypted tenant's tags.
+func (s Source) tableOutline(ctx context.Context) (tags.Table, error) {
+	h, err := replay.HistoryOf(s.Cache, s.Name, s.Head)
 	if err != nil {
 		return tags.Table{}, err
 	}
@@ -115,7 +127,11 @@ func (s Source) LocateTag(ctx context.Context, tag tags.Tag) (place Place, err e
 
 func (s Source) past(ctx context.Context) (past, error) {
 	h, err := replay.HistoryOf(s.Cache, s.Name, s.Head)
-	stored, recent := h.Log(ctx), record.After(s.Head.TXID, s.Records).Changes
+	if err != nil {
+		return past{}, err
+	}
+	key, err := h.Unlock(ctx)
+	stored, recent := h.Log(ctx), record.After(s.Head.TXID, s.Records).Changes(key)
 	return past{h, s.Head.TXID + lease.TXID(len(s.Records)), func(after, upTo lease.TXID, fn func(lease.TXID, []byte) error) error {
 		if err := stored(after, upTo, fn); err != nil {
 			return err

@@ -107,18 +107,20 @@ func (s *Sealer) Apply(ctx context.Context, c Change) (out Outcome, _ error) {
 	}
 	w.sealed = slices.DeleteFunc(slices.Clone(all), func(tag tags.Tag) bool { return !tag.Sealed() })
 	if c.Order.Do == "" {
-		out.Left = w.sealPending(ctx, all)
+		out.Left = errors.Join(w.encryptPlain(ctx), w.sealPending(ctx, all))
 	} else if out.Tag, err = w.obey(ctx, all); err != nil {
 		return out, err
 	}
 	out.Tags = c.Manifest.Tags
-	if !slices.EqualFunc(table.Tags, w.sealed, func(a, b tags.Tag) bool { return a.ID == b.ID && a.Until.Equal(b.Until) }) {
+	same := func(a, b tags.Tag) bool { return a.ID == b.ID && a.Until.Equal(b.Until) && a.Catalog == b.Catalog }
+	if !slices.EqualFunc(table.Tags, w.sealed, same) || c.Manifest.Encrypted() && out.Tags.Table.Plain() {
 		if err := w.build(ctx, func(b *pagefile.Builder) (err error) {
 			out.Tags.Table, err = table.Put(b, w.sealed)
 			return err
 		}); err != nil {
 			return out, err
 		}
+		out.Tags.Encrypted = c.Manifest.Encrypted() && !slices.ContainsFunc(w.sealed, func(tag tags.Tag) bool { return tag.Catalog.Plain() })
 		if w.noteChanges(table.Tags); c.Order.Do != "" {
 			out.Tags.Orders++
 		}
@@ -142,6 +144,9 @@ func indexOf(all []tags.Tag, id cluster.TagID) int {
 func (w *sealing) noteChanges(before []tags.Tag) {
 	note := func(action string, some, others []tags.Tag) {
 		for _, tag := range some {
+			if w.Manifest.Encrypted() {
+				tag = tag.Outline()
+			}
 			if w.Note != nil && indexOf(others, tag.ID) < 0 {
 				w.Note(action, w.Describe(tag))
 			}
@@ -152,7 +157,7 @@ func (w *sealing) noteChanges(before []tags.Tag) {
 }
 
 func (w *sealing) build(ctx context.Context, fn func(*pagefile.Builder) error) error {
-	files, _, err := w.Cache.Files(w.Name, w.Head)
+	files, _, err := w.Cache.UnlockedFiles(ctx, w.Name, w.Head)
 	if err != nil {
 		return err
 	}

@@ -82,14 +82,26 @@ func (t Table) Put(b *pagefile.Builder, sealed []Tag) (pagefile.Block, error) {
 		return pagefile.Block{}, nil
 	}
 	catalogs := make([]pagefile.Block, len(sealed))
+	outlines := make([]Tag, len(sealed))
 	for i, tag := range sealed {
-		catalogs[i] = tag.Catalog
+		catalogs[i], outlines[i] = tag.Catalog, tag.Outline()
 	}
-	notes, err := json.Marshal(sealed)
-	if err != nil {
+	notes, notesErr := json.Marshal(sealed)
+	outline, outlineErr := json.Marshal(outlines)
+	if err := cmp.Or(notesErr, outlineErr); err != nil {
 		return pagefile.Block{}, err
 	}
-	return b.PutTagTable(t.Stored, catalogs, notes)
+	return b.PutTagTable(t.Stored, catalogs, notes, outline)
+}
+
+// Outline returns what stays in the clear of an encrypted tenant's tag. By its digest or its signature, a guess at its content could be tested.
+func (t Tag) Outline() Tag {
+	if t.Sealed() {
+		proof := *t.Proof
+		proof.SHA256, proof.Signature = "", nil
+		t.Proof = &proof
+	}
+	return t
 }
 
 // A Tenant is a live or a deleted one, as one head and one cluster record show it.
@@ -151,7 +163,7 @@ func (t Tenant) Span() time.Duration {
 
 // DueAt returns the Unix second from which the table needs work, or 0.
 func (t Tenant) DueAt() int64 {
-	if t.Behind() {
+	if t.Behind() || t.Manifest.Encrypted() && t.Manifest.Tags.Plain() {
 		return lease.SweepNow
 	}
 	return t.Manifest.Tags.NextEnd
