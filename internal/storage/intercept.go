@@ -56,8 +56,12 @@ func (s intercepted) Leases(ctx context.Context) ([]Entry, error) {
 	return get(ctx, s, Call{Kind: "list"}, s.inner.Leases)
 }
 
-func (s intercepted) Due(ctx context.Context, now int64, limit int) ([]string, error) {
-	return get(ctx, s, Call{Kind: "due"}, func(ctx context.Context) ([]string, error) { return s.inner.Due(ctx, now, limit) })
+func (s intercepted) Due(ctx context.Context, now int64, limit int) ([]Reminder, error) {
+	return get(ctx, s, Call{Kind: "due"}, func(ctx context.Context) ([]Reminder, error) { return s.inner.Due(ctx, now, limit) })
+}
+
+func (s intercepted) Dismiss(ctx context.Context, r Reminder) error {
+	return s.around(ctx, Call{"due", r.Name, 0}, func(ctx context.Context) error { return s.inner.Dismiss(ctx, r) })
 }
 
 func (s intercepted) PutFile(ctx context.Context, name string, n lease.Number, file string, data []byte) error {

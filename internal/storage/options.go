@@ -40,6 +40,8 @@ type Query struct {
 	// Known, unless it is nil, asks for each [Entry.Tag]. It has the tags of the heads that the caller has already, by name.
 	// Storage that pays for each head that it reads may leave those unread.
 	Known map[string]uint64
+	// AllKnown is as if Known had every head.
+	AllKnown bool
 	// ChangedWithin, unless it is 0, lets the listing leave out any tenant or template whose head hasn't changed within that
 	// time before it ends. Storage that can tell which have is then quick, but fails if it doesn't remember that far back.
 	ChangedWithin time.Duration

@@ -36,7 +36,7 @@ type Entry struct {
 	Head  lease.Head
 	Doubt Doubt
 
-	// These are set only with [Query.Known].
+	// These are set only with [Query.Known] or [Query.AllKnown].
 	Tag   uint64 // changes whenever the head does; 0 if the storage has no tags
 	Known bool   // the head was left unread
 
@@ -57,6 +57,13 @@ const (
 type Page struct {
 	Entries []Entry
 	Next    string // the name to go on after, or "" at the end. Only this ends a listing
+}
+
+// A Reminder says that a name may have reached its sweep time.
+type Reminder struct {
+	Name    string
+	At      int64
+	Version lease.Version // of the head that first had that time, if the storage needs that
 }
 
 // A File is one in a listing.
@@ -92,9 +99,12 @@ type Heads interface {
 
 	// List returns, in order, the names that match and have a head, tombstones included. Its cost goes by the limit alone.
 	List(ctx context.Context, q Query) (Page, error)
-	// Due returns up to limit names, tombstones included, whose heads have 0 < SweepAt <= now.
+	// Due returns up to limit reminders, the earliest first. Each head with 0 < SweepAt <= now has one, tombstones included.
+	// Storage that pays for each head that it reads also returns those that heads have outdated, until they are dismissed.
 	// Its cost doesn't depend on how many names aren't due.
-	Due(ctx context.Context, now int64, limit int) ([]string, error)
+	Due(ctx context.Context, now int64, limit int) ([]Reminder, error)
+	// Dismiss ends a reminder, unless its name's head has that sweep time, or may yet get it.
+	Dismiss(ctx context.Context, r Reminder) error
 	// Leases returns, in order, the tenants whose heads have members, each with only its head's version and members, and
 	// those that are [Entry.Unreadable]. It shows at least what a listing would. On stores its cost doesn't depend on how
 	// many are cold. With an error it may still return some.

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -89,7 +90,7 @@ func (c *Client) settle(ctx context.Context, e *storage.Entry) error {
 }
 
 // Due implements [storage.Storage].
-func (c *Client) Due(ctx context.Context, now int64, limit int) ([]string, error) {
+func (c *Client) Due(ctx context.Context, now int64, limit int) ([]storage.Reminder, error) {
 	keys, err := gather(ctx, c, func(ctx context.Context, group []string, owned []int) (keys []string, err error) {
 		var readErr error
 		q := query{table: disk.Due, to: disk.DueKey(max(now, 0)+1, ""), limit: max(limit, 64), slots: owned}
@@ -107,12 +108,15 @@ func (c *Client) Due(ctx context.Context, now int64, limit int) ([]string, error
 		})
 		return keys, cmp.Or(err, readErr)
 	})
-	var names []string
+	var due []storage.Reminder
 	for _, key := range sorted(keys)[:min(len(keys), max(limit, 0))] {
-		names = append(names, disk.Due.Name(key))
+		due = append(due, storage.Reminder{Name: disk.Due.Name(key), At: int64(binary.BigEndian.Uint64([]byte(key)))})
 	}
-	return names, err
+	return due, err
 }
+
+// Dismiss implements [storage.Storage]. A store changes its index with the head.
+func (c *Client) Dismiss(context.Context, storage.Reminder) error { return nil }
 
 // ListFiles implements [storage.Storage].
 func (c *Client) ListFiles(ctx context.Context, name string, opts ...storage.FilesOption) (files []storage.File, err error) {

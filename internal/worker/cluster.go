@@ -84,6 +84,14 @@ func (w *worker) elected(chore string) func() bool {
 	return func() bool { return w.router.Home(chore) == w.Node.Name }
 }
 
+// atWork returns the workers that may be given chores.
+func (w *worker) atWork() (names []string) {
+	for _, home := range *w.locality.homes.Load() {
+		names = append(names, home.Name)
+	}
+	return names
+}
+
 func (w *worker) urlOf(node string) string {
 	m, _ := w.node.View().Member(node)
 	return m.URL

@@ -31,6 +31,7 @@ import (
 	"paddock/internal/store"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/borrower"
+	"paddock/internal/worker/chore"
 	"paddock/internal/worker/convert"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/feed/commits"
@@ -95,6 +96,7 @@ type worker struct {
 	locality   locality
 	throttle   *admit.Throttle
 	router     *router.Router
+	crew       *chore.Crew
 	migrations *migrate.Fleet
 	tenants    *admin.Tenants
 	events     *audit.Log
@@ -252,6 +254,7 @@ func (w *worker) startTenants(ctx context.Context) (err error) {
 	})
 	w.commits = w.newCommits()
 	w.followCluster()
+	w.crew = chore.NewCrew(w.ctx, w.node.Peers(), w.atWork)
 
 	w.migrations = migrate.New(migrate.Config{
 		Local: w.host, Peers: w.node.Peers(), Records: w.records, View: w.node.View, Storage: w.storage,
@@ -265,7 +268,7 @@ func (w *worker) startTenants(ctx context.Context) (err error) {
 func (w *worker) startChores(context.Context) error {
 	janitor := &history.Janitor{
 		Storage: w.storage, Cache: w.pages, Sealer: w.sealer, Record: w.records.Current, Reread: w.records.Reread, EndTags: w.endTags,
-		Active: w.elected(".janitor"), Expire: w.expire, Logger: w.Node.Logger,
+		Active: w.elected(".janitor"), Crew: w.crew, Distant: w.stores == nil, Expire: w.expire, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	}
 	w.tasks.Go(func() { janitor.Run(w.ctx) })
 	w.tasks.Go(func() { w.past.Run(w.ctx) })

@@ -34,6 +34,7 @@ const (
 	Outbox
 	Endings
 	Recall
+	Chore
 
 	kindCount
 )

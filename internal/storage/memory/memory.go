@@ -3,6 +3,7 @@ package memory
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -87,16 +88,20 @@ func (s *Storage) Leases(ctx context.Context) ([]storage.Entry, error) {
 }
 
 // Due implements [storage.Storage].
-func (s *Storage) Due(ctx context.Context, now int64, limit int) (names []string, err error) {
+func (s *Storage) Due(ctx context.Context, now int64, limit int) (due []storage.Reminder, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, name := range slices.Sorted(maps.Keys(s.states)) {
-		if at := s.states[name].Head.SweepAt; len(names) < limit && 0 < at && at <= now {
-			names = append(names, name)
+	for name, state := range s.states {
+		if at := state.Head.SweepAt; 0 < at && at <= now {
+			due = append(due, storage.Reminder{Name: name, At: at})
 		}
 	}
-	return names, ctx.Err()
+	slices.SortFunc(due, func(a, b storage.Reminder) int { return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Name, b.Name)) })
+	return due[:min(len(due), limit)], ctx.Err()
 }
+
+// Dismiss implements [storage.Storage].
+func (s *Storage) Dismiss(context.Context, storage.Reminder) error { return nil }
 
 // PutFile implements [storage.Storage].
 func (s *Storage) PutFile(ctx context.Context, name string, n lease.Number, file string, data []byte) error {

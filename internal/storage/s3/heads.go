@@ -222,7 +222,7 @@ func (s *Storage) Leases(ctx context.Context) ([]storage.Entry, error) {
 func (s *Storage) entries(ctx context.Context, q storage.Query, names []string, tags map[string]uint64) ([]storage.Entry, error) {
 	entries := make([]storage.Entry, len(names))
 	err := parallel.Times(ctx, readsAtOnce, len(names), func(ctx context.Context, i int) error {
-		if tag := tags[names[i]]; tag != 0 && tag == q.Known[names[i]] {
+		if tag := tags[names[i]]; tag != 0 && (q.AllKnown || tag == q.Known[names[i]]) {
 			entries[i] = storage.Entry{Name: names[i], Tag: tag, Known: true}
 			return nil
 		}
@@ -231,7 +231,7 @@ func (s *Storage) entries(ctx context.Context, q storage.Query, names []string, 
 			entries[i] = storage.Entry{Name: names[i], Unreadable: true}
 			return nil
 		}
-		if entries[i] = (storage.Entry{Name: names[i], Head: o.Head}); q.Known != nil {
+		if entries[i] = (storage.Entry{Name: names[i], Head: o.Head}); q.Known != nil || q.AllKnown {
 			entries[i].Tag = tagOf(o.etag)
 		}
 		return err

@@ -88,10 +88,8 @@ func TestOnARealServer(t *testing.T) {
 		}
 		spoilt.Store(true)
 		must(t, Bucket{s}.Put(ctx, headsFolder+"b", []byte{objectFormat}))
-		for limit, want := range map[int]string{1: "[c]", 10: "[c a b]"} {
-			if names, err := s.Due(ctx, 9, limit); err != nil || fmt.Sprint(names) != want {
-				t.Errorf("%v are due: %v", names, err)
-			}
+		if names, _ := storagetest.Due(ctx, s, 9, 10); fmt.Sprint(names) != "[a b c]" {
+			t.Errorf("%v are due", names)
 		}
 		if page, err := s.List(ctx, storage.Query{Limit: 10}); err == nil {
 			t.Errorf("a plain listing gave %+v", page)
@@ -190,13 +188,13 @@ func TestOnARealServer(t *testing.T) {
 				t.Fatalf("a rival got %v", err)
 			}
 			if dueWhileOpen {
-				if names, err := janitor.Due(ctx, 100, 10); err != nil || names != nil {
+				if names, err := storagetest.Due(ctx, janitor, 100, 10); err != nil || names != nil {
 					t.Fatalf("while it is open, %v are due: %v", names, err)
 				}
 			}
 			cold.Version = lease.Version{Lease: awake.Lease, Seq: 1}
 			must(t, s.Publish(ctx, "t", cold))
-			if names, err := janitor.Due(ctx, 100, 10); err != nil || len(names) != 1 || !dueWhileOpen && puts.Load() != 2 {
+			if names, err := storagetest.Due(ctx, janitor, 100, 10); err != nil || len(names) != 1 || !dueWhileOpen && puts.Load() != 2 {
 				t.Fatalf("after %d writes, %v are due: %v", puts.Load(), names, err)
 			}
 		}
@@ -251,7 +249,7 @@ func refused(t *testing.T, location, because string) {
 
 func FuzzDecode(f *testing.F) {
 	f.Add(object{State: storage.State{Promised: 3, Head: storagetest.Head(2, 1)}}.encode())
-	f.Add([]byte(reminder{5, "t", lease.Version{Lease: 1, Seq: 2}}.key()))
+	f.Add([]byte(reminder{"t", 5, lease.Version{Lease: 1, Seq: 2}}.key()))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if o, err := decodeObject(b); err == nil {
 			_, err := decodeObject(o.encode())

@@ -3,6 +3,7 @@ package storagetest
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -234,16 +235,28 @@ func due(t *testing.T, s storage.Storage) {
 	publish("due-soon", 0, 100)
 	publish("due-late", 0, 2_000_000_000)
 	publish("due-never", 0, 0)
-	want(t, []string{"due-deleted"})(s.Due(ctx, 99, 10))
-	want(t, []string{"due-deleted", "due-soon"})(sorted(s.Due(ctx, 100, 10)))
-	names, err := s.Due(ctx, 100, 1)
-	want(t, 1)(len(names), err)
+	want(t, []string{"due-deleted"})(Due(ctx, s, 99, 10))
+	want(t, []string{"due-deleted", "due-soon"})(Due(ctx, s, 100, 10))
+	want(t, []string{"due-deleted"})(Due(ctx, s, 100, 1))
 
 	publish("due-deleted", 1, 0)
 	publish("due-soon", 1, 300)
 	publish("due-late", 1, 200)
-	want(t, []string{"due-late"})(s.Due(ctx, 299, 10))
-	want(t, []string{"due-late", "due-soon"})(sorted(s.Due(ctx, 3_000_000_000, 10)))
+	want(t, []string{"due-late"})(Due(ctx, s, 299, 10))
+	want(t, []string{"due-late", "due-soon"})(Due(ctx, s, 3_000_000_000, 10))
+}
+
+// Due returns the names whose reminders outlast a dismissal.
+func Due(ctx context.Context, s storage.Storage, now int64, limit int) (names []string, _ error) {
+	due, err := s.Due(ctx, now, limit)
+	for _, r := range due {
+		err = errors.Join(err, s.Dismiss(ctx, r))
+	}
+	due, again := s.Due(ctx, now, limit)
+	for _, r := range due {
+		names = append(names, r.Name)
+	}
+	return names, errors.Join(err, again)
 }
 
 func leases(t *testing.T, s storage.Storage) {

@@ -5,15 +5,15 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/base/pace"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
+	"paddock/internal/worker/chore"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagefile"
 	"paddock/internal/worker/replay"
@@ -22,10 +22,8 @@ import (
 )
 
 const (
-	janitorEvery = 5 * time.Second
-	janitorBatch = 1000
-	tidyTimeout  = 5 * time.Minute
-	stragglers   = 30 * time.Second
+	tidyTimeout = 5 * time.Minute
+	stragglers  = 30 * time.Second
 	// compactRetry is how long a tenant waits after a compaction that failed. It costs far more than a sweep, and can wait.
 	compactRetry = time.Hour
 	// heldRetry is how long a tenant under a legal hold waits for its next visit, in case the hold's lifting fails to call the janitor.
@@ -34,10 +32,11 @@ const (
 	lastStraggler = 24 * time.Hour
 )
 
-var janitorLimits = pace.Limits{Floor: 2, Usual: 4, Ceiling: 16}
-
 // A Janitor expires the history of cold tenants without waking them, and that of deleted ones
 // once they are no longer kept. It seals and ends the tags of both. It asks storage which heads are due, so idle tenants cost it nothing.
+//
+// Every worker has one. That of the worker which is active finds the work (rounds.go, plan.go), and all of them do it.
+// A visit goes only by the head that it has claimed and by a record that it has read since, so it matters not who makes it, or who asked.
 type Janitor struct {
 	Storage storage.Storage
 	Cache   *pages.Cache
@@ -45,81 +44,21 @@ type Janitor struct {
 	Record  func() *cluster.Record
 	// Reread, if set, returns once Record has every change from before the call. Nothing expires without that.
 	Reread func(context.Context) error
-	// Active says whether this worker should do the work now. Several janitors at once are safe,
+	// Active says whether this worker should find the work now. Several at once are safe,
 	// but get in each other's way.
 	Active func() bool
+	Crew   *chore.Crew
+	// Distant says that storage takes tens of milliseconds for a call, bears many at once, and charges for each listing.
+	Distant bool
 	// Expire deletes the tenant of a name, if that is a branch whose time has passed.
 	Expire func(ctx context.Context, name string, passed time.Time) (deleted bool, _ error)
 	// EndTags, if set, ends the groups' tags whose time has passed.
 	EndTags func(ctx context.Context, passed time.Time) error
+	Metrics prometheus.Registerer
 	Logger  *slog.Logger
 
-	plan   plan
-	failed map[string]bool // the names that must wait until all others that are due have had a turn
-}
-
-// Run works until ctx ends.
-func (j *Janitor) Run(ctx context.Context) {
-	for tick := time.Tick(janitorEvery); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick:
-		}
-		if !j.Active() {
-			j.plan = plan{} // another may plan meanwhile
-		}
-		for j.Active() {
-			if tidied := j.Round(ctx); tidied < janitorBatch/2 {
-				break
-			}
-		}
-	}
-}
-
-// Round tidies one batch of the tenants that are due, and returns how many it finished.
-func (j *Janitor) Round(ctx context.Context) int {
-	if j.EndTags != nil {
-		if err := j.EndTags(ctx, j.passed()); err != nil && ctx.Err() == nil {
-			j.Logger.Warn("can't end the tags whose time has passed; will try again", "error", err)
-		}
-	}
-	if err := j.replan(ctx); err != nil && ctx.Err() == nil {
-		j.Logger.Warn("can't check the sweep times against the retention; will try again", "error", err)
-	}
-	names, err := j.Storage.Due(ctx, j.dueBy(), janitorBatch+len(j.failed))
-	if err != nil && ctx.Err() == nil {
-		j.Logger.Warn("can't list the tenants whose history is due to expire", "error", err)
-	}
-	names = slices.DeleteFunc(names, func(name string) bool { return j.failed[name] })
-	failed := make([]bool, len(names))
-	var tidying sync.WaitGroup
-	tidying.Add(len(names))
-	gate := pace.NewGate(pace.Config{Limits: janitorLimits})
-	var tidied atomic.Int64
-	for i, name := range names {
-		gate.Go(pace.Work{}, func() {
-			defer tidying.Done()
-			err := j.tidy(ctx, name)
-			if err == nil {
-				tidied.Add(1)
-			} else if !errors.Is(err, errNotDue) && !errors.Is(err, storage.ErrStale) && ctx.Err() == nil {
-				j.Logger.Warn("can't expire a tenant's files; will try again", "tenant", name, "error", err)
-				failed[i] = true
-			}
-		})
-	}
-	tidying.Wait()
-	more := len(names) >= janitorBatch
-	if !more || j.failed == nil {
-		j.failed = map[string]bool{}
-	}
-	for i, name := range names {
-		if more && failed[i] {
-			j.failed[name] = true
-		}
-	}
-	return int(tidied.Load())
+	shared
+	plan plan
 }
 
 var errNotDue = errors.New("the tenant is open, or has been tidied")
@@ -146,8 +85,7 @@ func (j *Janitor) due(head lease.Head) bool {
 // tidy settles a head that no longer names the expired files (F4), deletes them, and only then
 // publishes when to come back. So a janitor that dies on the way leaves the tenant due.
 func (j *Janitor) tidy(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, tidyTimeout)
-	defer cancel()
+	planned := termsOf(j.Record())
 	head, err := storage.UpdateUnless(ctx, j.Storage, name, func(state storage.State) (bool, error) {
 		if !j.due(state.Head) {
 			return true, errNotDue
@@ -186,7 +124,14 @@ func (j *Janitor) tidy(ctx context.Context, name string) error {
 		head.SweepAt = max(head.SweepAt, notBefore)
 	}
 	head.Seq++
-	return j.Storage.Publish(ctx, name, head)
+	if err := j.Storage.Publish(ctx, name, head); err != nil {
+		return err
+	}
+	// A plan under new terms may have passed this name meanwhile, and taken it for due.
+	if _, record, err := j.confirmed(ctx); err != nil || termsOf(record) == planned {
+		return err
+	}
+	return j.advance(ctx, name, j.Record())
 }
 
 // historyIsOver says whether a head is that of a tenant which has had a history, and has none left. A template's files never

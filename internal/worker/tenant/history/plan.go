@@ -4,9 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
@@ -26,59 +27,62 @@ type terms struct {
 	lowerings uint64
 }
 
+func termsOf(r *cluster.Record) terms { return terms{r.ClusterRetention(), r.Lowerings} }
+
 // A plan is how far one janitor has checked the sweep times against its terms.
 type plan struct {
 	terms
-	stored   terms    // in the head storage.JanitorName
-	prefixes []string // that are left to go over
-	after    string   // in the first of those
-	unread   []string // whose heads have been passed over
+	stored terms     // in the head storage.JanitorName
+	left   []stretch // to go over
+
+	mu     sync.Mutex
+	failed []string // names that have been passed over
 }
 
-// replan works for a while in each round. The deleted tenants are few, so each new janitor checks those.
+// maxFailed names stop a pass until some of them succeed, since it is then storage that fails.
+const maxFailed = 100_000
+
+func (p *plan) failures() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.failed)
+}
+
+// A stretch is the names with a prefix after one, and up to another unless that is "".
+type stretch struct{ prefix, after, upTo string }
+
+// begin takes new terms. The deleted tenants are few, so each new janitor checks those. A pass over
+// the others goes on from where the last one is, so that the last names get their turn however often the terms change.
+func (p *plan) begin(now, stored terms) {
+	from := ""
+	if i := slices.IndexFunc(p.left, func(s stretch) bool { return s.prefix == "" }); i >= 0 {
+		from = p.left[i].after
+	}
+	p.terms, p.stored, p.left, p.failed = now, stored, []stretch{{prefix: deleted.Prefix}}, nil
+	if stored.retention == 0 || stored.retention > now.retention || stored.lowerings != now.lowerings {
+		if p.left = append(p.left, stretch{after: from}); from != "" {
+			p.left = append(p.left, stretch{upTo: from})
+		}
+	}
+}
+
+// replan returns once all heads have been checked, or the terms have changed.
 func (j *Janitor) replan(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, tidyTimeout)
-	defer cancel()
 	p, record := &j.plan, j.Record()
-	retention, lowerings := record.ClusterRetention(), record.Lowerings
-	if now := (terms{retention, lowerings}); p.terms != now {
+	if now := termsOf(record); p.terms != now {
 		stored, err := j.readPlan(ctx)
 		if err != nil {
 			return err
 		}
-		*p = plan{terms: now, stored: stored, prefixes: []string{deleted.Prefix}}
-		if stored.retention == 0 || stored.retention > retention || stored.lowerings != lowerings {
-			p.prefixes = append(p.prefixes, "")
-		}
+		p.begin(now, stored)
 	}
-	for began := time.Now(); len(p.prefixes) > 0 && time.Since(began) < janitorEvery; {
-		page, err := j.Storage.List(ctx, storage.Query{Prefix: p.prefixes[0], After: p.after, Limit: janitorBatch, KeepUnreadable: true})
-		if err == nil {
-			err = j.advanceAll(ctx, page.Entries, record)
-		}
-		if err != nil {
-			return err
-		}
-		for _, e := range page.Entries {
-			if e.Unreadable {
-				p.unread = append(p.unread, e.Name)
-			}
-		}
-		if p.after = page.Next; p.after == "" {
-			p.prefixes = p.prefixes[1:]
-		}
+	if err := j.checkHeads(ctx, record); err != nil || len(p.left) > 0 || p.stored == p.terms {
+		return err
 	}
-	for ; len(p.unread) > 0; p.unread = p.unread[1:] {
-		if err := j.advance(ctx, p.unread[0], record); err != nil {
-			p.unread = append(p.unread[1:], p.unread[0])
-			return err
-		}
-	}
-	if len(p.prefixes) > 0 || p.stored == p.terms {
-		return nil
-	}
+	ctx, cancel := context.WithTimeout(ctx, tidyTimeout)
+	defer cancel()
 	_, err := storage.Update(ctx, j.Storage, storage.JanitorName, func(lease.Number, lease.Head) (lease.Head, error) {
-		return lease.Head{Content: lease.Content{Settings: wire.Uint(wire.Int([]byte{planFormat}, retention), lowerings)}}, nil
+		return lease.Head{Content: lease.Content{Settings: wire.Uint(wire.Int([]byte{planFormat}, p.retention), p.lowerings)}}, nil
 	})
 	if err == nil {
 		p.stored = p.terms
@@ -86,8 +90,76 @@ func (j *Janitor) replan(ctx context.Context) error {
 	return err
 }
 
+// checkHeads hands out the names whose sweep times may be too late. Where a listing leaves the heads unread, that is all of them.
+func (j *Janitor) checkHeads(ctx context.Context, record *cluster.Record) error {
+	p := &j.plan
+	var checking sync.WaitGroup
+	var failure error
+	check := func(name string) {
+		done := func(_ []byte, err error) {
+			defer checking.Done()
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			if err != nil {
+				p.failed, failure = append(p.failed, name), fmt.Errorf("%s: %w", name, err)
+			}
+		}
+		checking.Add(1)
+		if err := j.checks.Go(ctx, wire.Bytes(wire.Uint(nil, record.Version), name), done); err != nil {
+			done(nil, err)
+		}
+	}
+	again := p.failed
+	p.failed = nil
+	for _, name := range again {
+		check(name)
+	}
+	var err error
+	for len(p.left) > 0 && p.failures() < maxFailed && termsOf(j.Record()) == p.terms {
+		s := &p.left[0]
+		var page storage.Page
+		if page, err = j.list(ctx, *s); err != nil {
+			break
+		}
+		for _, e := range page.Entries {
+			if (s.upTo == "" || e.Name <= s.upTo) && (e.Known || e.Unreadable || sooner(e.Name, e.Head, record) != 0) {
+				check(e.Name)
+			}
+		}
+		if s.after = page.Next; s.after == "" || s.upTo != "" && s.after >= s.upTo {
+			p.left = p.left[1:]
+		}
+	}
+	checking.Wait()
+	return cmp.Or(err, failure)
+}
+
+func (j *Janitor) list(ctx context.Context, s stretch) (storage.Page, error) {
+	ctx, cancel := context.WithTimeout(ctx, tidyTimeout)
+	defer cancel()
+	return j.Storage.List(ctx, storage.Query{Prefix: s.prefix, After: s.after, Limit: janitorBatch - 1, KeepUnreadable: true, AllKnown: true})
+}
+
+// check is one piece of a plan, on any worker. It goes by a record at least as late as the plan's.
+func (j *Janitor) check(ctx context.Context, piece []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, tidyTimeout)
+	defer cancel()
+	r := wire.NewReader(piece)
+	version, name := r.Uint(), r.Text()
+	err := r.Close()
+	if err == nil && j.Record().Version < version {
+		_, _, err = j.confirmed(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return nil, j.advance(ctx, name, j.Record())
+}
+
 // readPlan returns no retention if no janitor has gone over the heads yet.
 func (j *Janitor) readPlan(ctx context.Context) (terms, error) {
+	ctx, cancel := context.WithTimeout(ctx, tidyTimeout)
+	defer cancel()
 	state, err := j.Storage.Read(ctx, storage.JanitorName)
 	if err != nil || len(state.Head.Settings) == 0 {
 		return terms{}, err
@@ -95,17 +167,6 @@ func (j *Janitor) readPlan(ctx context.Context) (terms, error) {
 	r := wire.NewReader(state.Head.Settings)
 	r.Version("the janitor's plan", planFormat)
 	return terms{time.Duration(r.Int()), r.Uint()}, r.Close()
-}
-
-func (j *Janitor) advanceAll(ctx context.Context, entries []storage.Entry, record *cluster.Record) error {
-	var advancing errgroup.Group
-	advancing.SetLimit(int(janitorLimits.Usual))
-	for _, e := range entries {
-		if sooner(e.Name, e.Head, record) != 0 {
-			advancing.Go(func() error { return j.advance(ctx, e.Name, record) })
-		}
-	}
-	return advancing.Wait()
 }
 
 func (j *Janitor) advance(ctx context.Context, name string, record *cluster.Record) error {

@@ -385,7 +385,7 @@ func TestTheJanitorLeavesAnUploadToADeletedNameAlone(t *testing.T) {
 			if c.Kind == "put_file" {
 				once.Do(func() {
 					time.Sleep(15 * time.Second)
-					if due, err := s.Due(ctx, time.Now().Unix(), 10); err != nil || slices.Contains(due, "a") {
+					if due, err := s.Due(ctx, time.Now().Unix(), 10); err != nil || slices.ContainsFunc(due, func(r storage.Reminder) bool { return r.Name == "a" }) {
 						t.Errorf("during the upload, %v are due: %v", due, err)
 					}
 				})
@@ -433,6 +433,6 @@ func TestANameIsUsedAgainWhileFilesCannotBeListedAndTheJanitorComesLater(t *test
 	s.ok(s.Publish(ctx, "a", abandoned))
 	s.must(provision.New(unlisted{s}, s.cache, "", nil).Empty(ctx, "a", nil))
 	if due, err := s.Due(ctx, 1, 10); err != nil || len(due) != 1 {
-		t.Errorf("the janitor is called to %q: %v", due, err)
+		t.Errorf("the janitor is called to %v: %v", due, err)
 	}
 }
