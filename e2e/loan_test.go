@@ -41,8 +41,15 @@ type lentTransaction struct {
 func (s site) lend(name string) *lentTransaction {
 	x := &lentTransaction{site: s, name: name, token: s.create(name, "")}
 	s.sql(x.token, "CREATE TABLE t (n)").gives("")
+	x.borrow()
+	return x
+}
+
+// borrow begins the transaction, as often as it takes to have it lent.
+func (x *lentTransaction) borrow() {
+	s := x.site
 	s.soon("a loan", func() bool {
-		tenant, before := s.show(name), s.borrowedRequests()
+		tenant, before := s.show(x.name), s.borrowedRequests()
 		if len(tenant.Standbys) == 0 {
 			return false
 		}
@@ -53,7 +60,6 @@ func (s site) lend(name string) *lentTransaction {
 		x.at(x.borrower, "ROLLBACK")
 		return false
 	})
-	return x
 }
 
 // at sends the transaction's next request to a worker, and returns the code of its first failure.
@@ -168,6 +174,27 @@ func TestARestoreAndAMigrationTakeTheirTurnsBesideALoan(t *testing.T) {
 	}
 	s.soon("the migration", func() bool { return s.show("later").Migration == 1 })
 	s.sql(x.token, "SELECT coalesce(sum(n), 0) FROM t").gives(want)
+}
+
+func TestEmbeddedReplicasSeeALentTransactionWholeOrNotAtAll(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s := startQuerySite(t, devcluster.Config{SimulatedMachines: true})
+	for i, end := range []string{"COMMIT", "ROLLBACK"} {
+		name := fmt.Sprint("acme", i)
+		x := s.lend(name)
+		both := s.replicas(x.borrower.URL+"/db/"+name+"/", s.token(name, withChanges))
+		both.do("open", "sync").read("SELECT count(*) FROM t", "0")
+		x.at(x.borrower, "ROLLBACK")
+
+		x.borrow() // the replicas have taken longer to start than a loan lasts
+		both.do("sync").read("SELECT count(*) FROM t", "0")
+		want := "0"
+		if x.at(x.borrower, end) == "" && end == "COMMIT" {
+			want = "3"
+		}
+		both.do("sync").read("SELECT coalesce(sum(n), 0) FROM t", want)
+	}
 }
 
 func TestALentTransactionCommitsWholeOrNotAtAllWhoeverFails(t *testing.T) {

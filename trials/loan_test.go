@@ -1,6 +1,7 @@
 package trials
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"paddock/internal/lab/verify/history"
 	"paddock/internal/lab/verify/nemesis"
 	"paddock/internal/lab/verify/workload"
+	"paddock/internal/storage/s3/s3test"
 )
 
 func TestAWorkerFailsAtEachStepOfALoan(t *testing.T) {
@@ -37,6 +39,33 @@ func TestAWorkerFailsAtEachStepOfALoan(t *testing.T) {
 			tr.keptEveryPromise()
 		})
 	}
+}
+
+// Feeds and a continuous backup follow the lent commits, which are checkpointed into a bucket. Its server may take seconds over a write, so only safety is judged.
+func TestLoansOnS3WithAContinuousBackup(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	cluster := restless(4)
+	cluster.Storage = s3test.Location(s3test.Start(t), "verify")
+	cluster.Prepare = func(n *devcluster.Node) { n.Env = append(n.Env, s3test.Env...) }
+	tr := startTrial(t, verify.Config{Tenants: 6, Episodes: 1, Follow: true, SomeProxy: true, Cluster: cluster})
+	tr.Start(workload.Traffic{Rate: 60, Clients: 2, Only: []workload.Kind{workload.Transaction, workload.LongTransaction, workload.Read, workload.Write}})
+	for i, kind := range []string{"kill", "pause"} {
+		tr.awaitLoans()
+		tr.n.Inflict(t.Context(), kind, fmt.Sprint("worker-", i), 2*time.Second)
+	}
+	tr.awaitLoans()
+	if report := tr.report(); !report.Safe() {
+		t.Fatal("\n", report)
+	}
+}
+
+// awaitLoans returns once standbys have answered some more statements.
+func (tr *trial) awaitLoans() {
+	tr.Helper()
+	answered := func() float64 { return tr.metric("paddock_borrowed_requests_total") }
+	before := answered()
+	tr.await("lent transactions", func() bool { return answered() >= before+10 })
 }
 
 // Each attack runs on a sound cluster, and then with its rules off. It says whether it has succeeded.

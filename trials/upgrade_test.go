@@ -54,11 +54,13 @@ func TestAFleetOfTwoReleasesRollsBackAndForwardUnderFaults(t *testing.T) {
 	tr.Start(lightTraffic)
 
 	roll("1", "zone-a", "zone-b")
+	tr.awaitLoans()
 	term.Fails("earlier release: coordinator-2, store-2, worker-2", "upgrade finish")
 	inflict("kill", "worker-1")
 	inflict("pause", "worker-2")
 	inflict("kill", "store-0")
 	roll("0", "zone-b", "zone-a")
+	tr.awaitLoans()
 	term.Prints("at level 4, and no node", "upgrade status")
 
 	roll("1", "zone-c", "zone-b", "zone-a")
