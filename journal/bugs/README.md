@@ -16,7 +16,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [backups](#backups) | 45 | 33 | 2 | 22 | 14 | 10 | 0 |
 | [replication](#replication) | 15 | 3 | 1 | 21 | 3 | 5 | 2 |
 | [storage](#storage) | 24 | 4 | 7 | 39 | 5 | 11 | 2 |
-| [cluster](#cluster) | 6 | 4 | 0 | 29 | 1 | 4 | 2 |
+| [cluster](#cluster) | 6 | 4 | 0 | 30 | 1 | 4 | 2 |
 | [access](#access) | 0 | 2 | 37 | 5 | 3 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 11 | 7 | 3 |
 | [clients](#clients) | 46 | 31 | 2 | 28 | 34 | 16 | 24 |
@@ -791,6 +791,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [Forwarding through any worker collapses at 1,000 workers](forwarding-collapses-at-size.md) |
 | outage | [A worker that has only just got ready doesn't outlast an outage of storage](fresh-worker-has-no-warrant.md) |
 | outage | [A few seconds of connection resets stalled tenants for 30 s after the fault](half-open-handshake-stalls-tenants.md) |
+| outage | [The cluster's level rises by itself in the middle of an upgrade](hash-of-settings-raises-the-level.md) |
 | outage | [Heartbeats alone kept a writer that could commit nothing](heartbeats-alone-keep-a-writer.md) |
 | outage | [Machines that lag without falling silent stall their tenants](lagging-machines-stall-tenants.md) |
 | outage | [Large requests fail when only new connections to the writer do](large-requests-never-relayed-past-blocked-dial.md) |

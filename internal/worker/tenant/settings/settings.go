@@ -78,7 +78,6 @@ func Read(b []byte) (s Settings, err error) {
 	case r.Skip([]byte{3}), r.Skip([]byte{4}), r.Skip([]byte{5}), r.Skip([]byte{format}):
 	case r.Skip([]byte{quotingFormat}):
 		s.Limits.QuotedStrings = true
-		level.Saw(level.Fourth)
 	default:
 		r.Version("a tenant's settings", quotingFormat)
 	}
@@ -100,7 +99,9 @@ func Read(b []byte) (s Settings, err error) {
 	if b[0] >= 6 {
 		s.Limits.NotConcurrent = r.Bool()
 	}
-	err = r.Close()
+	if err = r.Close(); err == nil && s.Limits.QuotedStrings { // only now, since b may be a hash: see deleted.Emptied
+		level.Saw(level.Fourth)
+	}
 	return s, err
 }
 

@@ -1,0 +1,22 @@
+package settings
+
+import (
+	"testing"
+
+	"paddock/api"
+	"paddock/internal/base/level"
+	"paddock/internal/base/level/leveltest"
+)
+
+// The record of a deleted tenant that has been swept has eight bytes of a hash in place of its settings, and the janitor tries to read those.
+func TestOnlyWholeSettingsProveALevel(t *testing.T) {
+	leveltest.AtOldest(t)
+	for start := range 1 << 16 {
+		if _, _ = Read([]byte{byte(start >> 8), byte(start), 1, 2, 3, 4, 5, 6}); level.Has(level.Fourth) {
+			t.Fatalf("a hash that begins with %04x has raised the cluster's level", start)
+		}
+	}
+	if _, err := Read(Settings{Limits: api.Limits{QuotedStrings: true}}.Encode()); err != nil || !level.Has(level.Fourth) {
+		t.Errorf("settings of the fourth level didn't prove it (%v)", err)
+	}
+}
