@@ -15,8 +15,10 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/storage"
 	"paddock/internal/storage/storagetest"
+	"paddock/internal/store/disk"
 )
 
 // These run three stores and their client in one process, on real sockets and a real disk.
@@ -146,6 +148,52 @@ func BenchmarkIdleTenants(b *testing.B) {
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
 	b.ReportMetric(float64(memory.HeapAlloc)/1e6, "heap-MB")
+}
+
+// BenchmarkRestart restarts a store that has b.N heads and as many files, and has missed a thousand more. It reports how soon all
+// three count again. Run it with -benchtime 100000x, and 1000000x.
+func BenchmarkRestart(b *testing.B) {
+	for _, at := range []level.Level{level.Third, level.Fourth} {
+		b.Run(fmt.Sprint("level-", at), func(b *testing.B) {
+			r := newRigAt(b, at, first)
+			r.bind()
+			r.awaitUp()
+			r.all(first, r.stop)
+			var filling sync.WaitGroup
+			for _, store := range first {
+				filling.Go(func() { r.inDirectory(store, func(d *disk.Disk) { plantTenants(b, d, b.N) }) })
+			}
+			filling.Wait()
+			r.all(first, r.start)
+			if r.awaitUp(); at >= level.Fourth {
+				r.awaitCursors(first)
+			}
+			for i := range 3 {
+				r.stop("a")
+				r.fill(i*1000, i*1000+1000)
+				began := time.Now()
+				r.start("a")
+				r.awaitUp()
+				b.ReportMetric(time.Since(began).Seconds(), fmt.Sprintf("restart%d-s", i))
+			}
+		})
+	}
+}
+
+// plantTenants gives each a head and a file. Only one file in 64 has any bytes, to spare the disk.
+func plantTenants(b *testing.B, d *disk.Disk, tenants int) {
+	head := storagetest.Head(1, 0)
+	head.Members, head.Manifest = nil, storagetest.Bytes(100)
+	for i := range tenants {
+		name := fmt.Sprintf("firm-%08x", uint32(i)*2654435761)
+		d.PutState(name, storage.State{}, storage.State{Promised: 1, Head: head})
+		d.Unindex(name, disk.LeaseValue(head))
+		var data []byte
+		if i%64 == 0 {
+			data = head.Manifest
+		}
+		must(b, d.PutFile(disk.FileKey(name, "1-a"), data))
+	}
 }
 
 // BenchmarkBacklog has many workers all upload at once, as after an outage. It is meant for a slow

@@ -146,7 +146,7 @@ func (f *files) repair(ctx context.Context) {
 }
 
 // fetch gets a file from a peer, unless the store has a sound copy. It succeeds too if it learns
-// that there is no copy to be had. It doesn't sync: a pass does that once, and every start makes a pass.
+// that there is no copy to be had. It doesn't sync: a pass does that once, before it moves its cursor.
 func (f *files) fetch(ctx context.Context, key string, firstPeer int) error {
 	_, err, _ := f.fetching.Do(key, func() (any, error) {
 		_, own := f.disk.ReadFile(key, 0, disk.Whole)

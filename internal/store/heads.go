@@ -165,6 +165,12 @@ func (h *heads) awaitScan(ctx context.Context, peer int) bool {
 	return true
 }
 
+// takeIn merges a peer's state of a name, and says whether there was room for that.
+func (h *heads) takeIn(name string, theirs storage.State) (taken bool) {
+	h.with(func(core *quorum.Store) { taken = core.TakeIn(name, theirs) })
+	return taken
+}
+
 func (h *heads) reseated() (count uint64) {
 	h.with(func(core *quorum.Store) { count = core.Reseated() })
 	return count

@@ -15,6 +15,7 @@ import (
 	"paddock/internal/base/peer"
 	"paddock/internal/base/pulse"
 	"paddock/internal/storage"
+	"paddock/internal/store/disk"
 )
 
 const (
@@ -31,9 +32,10 @@ type link struct {
 	backlog *semaphore.Weighted
 	missed  atomic.Uint64 // changes to files that the peer may not have got
 	health  *health.Table
-	latest  atomic.Pointer[report] // read it through [link.report]
-	differs atomic.Bool            // it was started with another list of the group
-	taken   atomic.Pointer[offer]  // as of the start of the last finished pass over the peer's data
+	latest  atomic.Pointer[report]        // read it through [link.report]
+	differs atomic.Bool                   // it was started with another list of the group
+	taken   atomic.Pointer[offer]         // as of the start of the last finished pass over the peer's data
+	cursor  atomic.Pointer[disk.Position] // this store needs the peer's log from here on; zero for all of its data
 
 	ticketDue atomic.Int64 // until when, by the transport's clock, this store stays for a ticket that the peer has announced
 
@@ -42,7 +44,9 @@ type link struct {
 }
 
 func newLink(index int, name string, table *health.Table) *link {
-	return &link{index: index, name: name, health: table, backlog: semaphore.NewWeighted(backlogBytes)}
+	l := &link{index: index, name: name, health: table, backlog: semaphore.NewWeighted(backlogBytes)}
+	l.cursor.Store(new(disk.Position))
+	return l
 }
 
 // report returns the peer's latest, or nil while it doesn't answer.

@@ -7,9 +7,9 @@ import (
 
 type metrics struct {
 	calls                              [ops]prometheus.Counter
-	fenced, syncs                      prometheus.Counter
+	fenced, syncs, fullPasses          prometheus.Counter
 	fetched, damaged, lost, slotsMoved prometheus.Counter
-	catchingUp, growth                 prometheus.Gauge
+	catchingUp, growth, logEntries     prometheus.Gauge
 }
 
 func newMetrics(reg prometheus.Registerer) *metrics {
@@ -26,6 +26,8 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 		damaged:    counter("paddock_store_damaged_reads_total", "Reads that found this store's copy of a file corrupt or gone."),
 		lost:       counter("paddock_store_lost_files_total", "Times that a file turned out to have no sound copy in the group."),
 		slotsMoved: counter("paddock_store_slots_moved_total", "Slots that this store brought over from another group."),
+		fullPasses: counter("paddock_store_full_passes_total", "Times that the store has compared all its heads and files with a peer's, since that peer's log of changes couldn't serve."),
+		logEntries: auto.NewGauge(prometheus.GaugeOpts{Name: "paddock_store_log_entries", Help: "Changes that the store remembers for peers that may have missed them."}),
 		growth:     auto.NewGauge(prometheus.GaugeOpts{Name: "paddock_store_files_growth", Help: "Files added since the store started, less those deleted."}),
 		catchingUp: auto.NewGauge(prometheus.GaugeOpts{Name: "paddock_store_catching_up", Help: "1 until the store has all its peers' heads and files."}),
 	}

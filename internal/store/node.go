@@ -77,9 +77,14 @@ func (n *node) start(work *sync.WaitGroup) {
 	work.Go(func() { n.heads.tick(n.ctx) })
 	work.Go(func() { n.heads.sync(n.ctx) })
 	work.Go(func() { n.files.repair(n.ctx) })
-	work.Go(n.tidy)
+	work.Go(n.keepLog)
 	work.Go(n.keepLeases)
-	work.Go(n.scrub)
+	work.Go(func() {
+		if n.checkPacks() { // first, since both go through the packs, and only that keeps the store from counting
+			work.Go(n.scrub)
+			n.tidy()
+		}
+	})
 	work.Go(n.probeDisk)
 	work.Go(n.keepRoster)
 	for _, l := range n.links {
@@ -266,6 +271,9 @@ func (n *node) fetch(key string, mayDeny bool) ([]byte, error) {
 
 // scan returns a page. A peer that is catching up gets whatever the store has.
 func (n *node) scan(caller context.Context, q query, forPeer, evenBehind bool) (page, error) {
+	if q.table == disk.Log {
+		return n.logPage(q, forPeer)
+	}
 	if forPeer && len(q.slots) == 0 && n.seated.Load() {
 		p := n.page(q)
 		if q.sealed {

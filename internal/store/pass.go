@@ -1,8 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"maps"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,64 +20,98 @@ import (
 // longestRest is between two walks. A full store with many files would otherwise do nothing else.
 const longestRest = 10 * time.Second
 
-// A pass brings over one peer's files and deletions. The passes over both peers share the work: each
-// takes the next file that the other hasn't, so a slow link doesn't set the pace of a fast one.
+// A pass brings over what one peer lists: all its files and deletions, or the heads, files and deletions in a span of its log.
+// The passes over both peers share the work: each takes the next file that the other hasn't, so a slow link doesn't set the pace of a fast one.
 type pass struct {
 	*node
 	peer       *link
+	list       query
 	transfers  transfers
-	incomplete atomic.Bool // this walk has set a file aside
+	incomplete atomic.Bool // this walk has set something aside
 
 	mu   sync.Mutex
 	left map[string]bool // to the other pass, which may yet fail
 }
 
-func newPass(n *node, peer *link) *pass {
-	return &pass{node: n, peer: peer, transfers: newTransfers(storage.MaxFile), left: map[string]bool{}}
+func newPass(n *node, peer *link, list query) *pass {
+	return &pass{node: n, peer: peer, list: list, transfers: newTransfers(storage.MaxFile), left: map[string]bool{}}
 }
 
-// run gives up only when the node stops. A file that it can't take holds up nothing else, least of all
-// the deletions that would make room for it: it goes through the peer's list again.
-func (p *pass) run() bool {
+// run gives up only when the node stops, or with [storage.ErrUnlisted] if the peer's log lacks the span. A file that it can't take
+// holds up nothing else, least of all the deletions that would make room for it: it goes through the peer's list again.
+func (p *pass) run() error {
 	for range passRetries.Tries(p.ctx) {
 		began := time.Now()
 		p.incomplete.Store(false)
-		if p.walk() && !p.incomplete.Load() {
-			return p.disk.Sync() == nil
+		if err := p.walk(); err != nil || !p.incomplete.Load() {
+			return cmp.Or(err, p.disk.Sync())
 		}
 		ctxtime.Sleep(p.ctx, min(time.Since(began), longestRest))
 	}
-	return false
+	return p.ctx.Err()
 }
 
-func (p *pass) walk() bool {
+func (p *pass) walk() (err error) {
 	clear(p.left)
-	q := query{table: disk.Files, limit: pageRows}
-	for more := true; more; more = q.from != "" {
-		if !p.insist("listing the files of store "+p.peer.name, func() error { return p.takePage(&q) }) {
-			return false
+	for q, more := p.list, true; more; more = q.from != "" {
+		p.insist("listing the data of store "+p.peer.name, func() error {
+			if err = p.takePage(&q); errors.Is(err, storage.ErrUnlisted) {
+				return nil
+			}
+			return err
+		})
+		if err = cmp.Or(err, p.ctx.Err()); err != nil {
+			return err
 		}
 		maps.DeleteFunc(p.left, func(key string, _ bool) bool { return !p.lacks(key) })
 	}
 	for key := range p.left {
 		p.fetch(key)
 	}
-	return true
+	return nil
 }
 
 // takePage moves q on if it succeeds.
 func (p *pass) takePage(q *query) error {
-	reply, err := ask(p.ctx, p.calls, p.peer.name, &request{op: opScan, query: *q})
-	if err != nil {
-		return err
+	got := askPage(p.ctx, p.calls, p.peer.name, opScan, *q)
+	err, files := got.err, got.rows
+	if err == nil && q.table == disk.Log {
+		files, err = p.takeHeads(got.rows)
 	}
-	page, err := decodePage(reply)
-	if err != nil {
-		return err
+	if err == nil {
+		err = p.takeFiles(files)
 	}
+	if err == nil {
+		q.from = got.next
+	}
+	return err
+}
+
+// takeHeads merges the heads of a page of the log, and returns its files. The map comes before whatever the peer took under it.
+func (p *pass) takeHeads(rows []row) (files []row, _ error) {
+	for _, r := range rows {
+		if key, isFile := strings.CutPrefix(r.key, string(disk.Files)); isFile {
+			if slices.Contains(p.files.links, p.peer) {
+				files = append(files, row{key, r.value})
+			}
+			continue
+		}
+		name := strings.TrimPrefix(r.key, string(disk.Heads))
+		theirs, err := disk.DecodeState(r.value)
+		if err != nil {
+			return nil, err
+		}
+		if !p.heads.takeIn(name, theirs) {
+			p.incomplete.Store(true)
+		}
+	}
+	return files, nil
+}
+
+func (p *pass) takeFiles(rows []row) error {
 	var fetches errgroup.Group
 	place := p.heads.table.place.Load()
-	for _, row := range page.rows {
+	for _, row := range rows {
 		theirs, err := disk.DecodeFileInfo(row.value)
 		switch {
 		case err != nil:
@@ -89,11 +126,7 @@ func (p *pass) takePage(q *query) error {
 			})
 		}
 	}
-	if err := fetches.Wait(); err != nil {
-		return err
-	}
-	q.from = page.next
-	return nil
+	return fetches.Wait()
 }
 
 func (p *pass) take(key string) {

@@ -175,7 +175,7 @@ func readQuery(r *wire.Reader) query {
 	for range r.Len() {
 		q.slots = append(q.slots, int(r.Uint()%slots.Count))
 	}
-	if q.limit < 1 || !slices.Contains([]disk.Table{disk.Heads, disk.Due, disk.Files, disk.Leases}, q.table) {
+	if q.limit < 1 || !slices.Contains([]disk.Table{disk.Heads, disk.Due, disk.Files, disk.Leases, disk.Log}, q.table) {
 		r.Fail(wire.ErrMalformed)
 	}
 	return q

@@ -26,6 +26,10 @@ type report struct {
 	Offer      offer               `json:"offer"`             // Missed is only for a peer
 	Former     map[string][]uint64 `json:"former,omitempty"`  // for a peer: the former starts of the other stores
 
+	// Log is the end of its log of changes, if it keeps one. It is zero until the store has its seat.
+	Log     *disk.Position           `json:"log,omitempty"`
+	Cursors map[string]disk.Position `json:"cursors,omitempty"` // by peer: the store needs no earlier entry of its log
+
 	// LostOwn names lost files of the audit log or of templates. Nobody can purge those, so they are no trouble.
 	LostOwn       string   `json:"lost_own,omitempty"`
 	LostTemplates []string `json:"lost_templates,omitempty"`
@@ -86,13 +90,15 @@ func (n *node) report(to string) report {
 	}
 	r.Storage = uint64(n.calls.storage())
 	r.Emptied = r.Storage == 0 && n.emptied.Load()
-	r.Offer.Start = n.heads.start
+	r.Offer.Start, r.Cursors = n.heads.start, map[string]disk.Position{}
 	for _, l := range n.links {
+		r.Cursors[l.name] = *l.cursor.Load()
 		if l.name == to {
 			r.Offer.Missed = n.heads.missed[l.index].Load() + l.missed.Load()
 			r.Former = n.formerStarts(to)
 		}
 	}
+	r.Log = n.logEnd() // after the offer, so that it covers what that counts as missed
 	r.Trouble, r.Remedy = n.trouble()
 	r.LostOwn, r.LostTemplates = n.lostFiles(true), n.files.damage.lostTemplates()
 	r.Able, r.Leads, r.Current = n.able(), n.fit() && n.mover.getsOn(), n.mover.age.Doubt() == nil

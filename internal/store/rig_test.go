@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"paddock/internal/base/clusterid"
+	"paddock/internal/base/level"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/peer/peertest"
 	"paddock/internal/base/voting"
@@ -37,6 +38,7 @@ type rig struct {
 	*Client
 	groups  [][]string // those of six must be among them
 	atOnce  int
+	level   *level.Tracker
 	dir     string
 	network *peertest.Network
 	addrs   map[string]string
@@ -47,8 +49,11 @@ type rig struct {
 	registries map[string]*prometheus.Registry
 }
 
-func newRig(t testing.TB, groups ...[]string) *rig {
-	r := &rig{TB: t, groups: groups, atOnce: 256, dir: t.TempDir(), network: peertest.New(t), addrs: map[string]string{}, stops: map[string]func() error{}}
+func newRig(t testing.TB, groups ...[]string) *rig { return newRigAt(t, level.Own.Newest, groups...) }
+
+func newRigAt(t testing.TB, at level.Level, groups ...[]string) *rig {
+	r := &rig{TB: t, level: level.NewTracker(level.Own.Range), groups: groups, atOnce: 256, dir: t.TempDir(), network: peertest.New(t), addrs: map[string]string{}, stops: map[string]func() error{}}
+	r.level.Learn(at.Stamp())
 	r.registries, r.cleanStops = map[string]*prometheus.Registry{}, map[string]func() error{}
 	for _, name := range slices.Concat(groups...) {
 		r.start(name)
@@ -90,7 +95,8 @@ func (r *rig) start(name string) { r.run(r.network.Start(name)) }
 func (r *rig) run(peers *peer.Transport) {
 	name := peers.Name()
 	r.registries[name] = prometheus.NewRegistry()
-	cfg := Config{Cluster: rigID, First: first, Dir: r.path(name), Peers: peers, Metrics: r.registries[name], AcceptLoss: r.consent}
+	cfg := Config{Cluster: rigID, First: first, Dir: r.path(name), Peers: peers, Metrics: r.registries[name], AcceptLoss: r.consent, Level: r.level}
+	cfg.quickRead = 1 // so that these small stores start as large ones do
 	cfg.Logger = slog.New(slog.NewTextHandler(r.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("store", name)
 	for _, group := range append([][]string{second, third}, r.groups...) {
 		if slices.Contains(group, name) && len(group) >= voting.Holding {

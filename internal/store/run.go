@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"paddock/internal/base/buffer"
+	"paddock/internal/base/level"
 	"paddock/internal/base/olddisk"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/voting"
@@ -37,12 +38,14 @@ type Config struct {
 	CaughtUp func() // optional: the store has every head and file that it has confirmed
 	// AcceptLoss, if set, is the operator's consent to the one loss of directories that has this code (S4).
 	AcceptLoss string
+	Level      *level.Tracker // [level.Own], unless several clusters share a process
 	Metrics    prometheus.Registerer
 	Logger     *slog.Logger
 
-	voters []string     // all the stores of its group. [Config.complete] leaves only the holders in First and Group
-	calls  *caller      // over Peers
-	seated *atomic.Bool // this start takes part in its group (S4)
+	quickRead int64        // if not the constant
+	voters    []string     // all the stores of its group. [Config.complete] leaves only the holders in First and Group
+	calls     *caller      // over Peers
+	seated    *atomic.Bool // this start takes part in its group (S4)
 }
 
 // Run serves until ctx ends or the disk fails.
@@ -81,8 +84,9 @@ func (cfg *Config) complete() error {
 	first := voting.Sorted(cfg.First)
 	cfg.voters = voting.Sorted(cfg.Group)
 	cfg.First, cfg.Group = voting.Holders(first), voting.Holders(cfg.voters)
+	cfg.quickRead = cmp.Or(cfg.quickRead, quickRead)
 	cfg.calls = &caller{Transport: cfg.Peers}
-	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
+	cfg.Logger, cfg.Level = cmp.Or(cfg.Logger, slog.Default()), cmp.Or(cfg.Level, level.Own)
 	if name := cfg.Peers.Name(); !slices.Contains(cfg.voters, name) {
 		return fmt.Errorf("store %s is not in its own group %q", name, cfg.voters)
 	}

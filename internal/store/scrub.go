@@ -17,7 +17,11 @@ import (
 )
 
 const (
-	scrubEvery  = 24 * time.Hour
+	scrubEvery = 24 * time.Hour
+	// scrubStint is how often a slow scrub notes how far it has come, so that a store which restarts often still reads all its files.
+	scrubStint = 10 * time.Second
+	// quickRead is how many bytes a store with a proof still reads before it counts, if they are all that it has.
+	quickRead   = 256 << 20
 	recheckLost = 3 * time.Second
 )
 
@@ -25,7 +29,7 @@ const (
 var scrubLimits = pace.Limits{Floor: 1.0 / 64, Usual: 1.0 / 16, Ceiling: 1.0 / 16}
 
 // damage is what a store knows of its own files. The index can't vouch for them. So they are in doubt
-// from a start, and from any new damage, which seldom comes alone, until all have been read again.
+// from a start on a disk that may be a copy, and from any new damage, which seldom comes alone, until all have been read again.
 type damage struct {
 	mu              sync.Mutex
 	found, scrubbed uint64 // how often new damage was found; and that, plus 1, as of the start of the last whole scrub
@@ -105,19 +109,88 @@ func (d *damage) lostTemplates() (names []string) {
 	return slices.Compact(names)
 }
 
-// scrub reads every file: at full speed while they are in doubt, and otherwise slowly, once a day.
+// A scrubNote is what a store's disk keeps of its [damage], and of its scrub. A disk that has none is in no doubt:
+// release 0.5.0 kept none, and counted toward redundancy only once it had read all its files.
+type scrubNote struct {
+	InDoubt bool            `json:"in_doubt,omitempty"`
+	Lost    map[string]bool `json:"lost,omitempty"`  // as in [damage.beyondRepair]
+	After   string          `json:"after,omitempty"` // the key at which the slow scrub goes on
+}
+
+// maxNotedLost is how many files with no sound copy a note lists. With more, the next start looks for them all.
+const maxNotedLost = 1000
+
+// noteScrub brings the disk's note up to date.
+func (n *node) noteScrub(after string) {
+	damage := &n.files.damage
+	_, inDoubt := damage.doubt()
+	damage.mu.Lock()
+	now := scrubNote{InDoubt: inDoubt || len(damage.beyondRepair) > maxNotedLost, After: after}
+	if !now.InDoubt {
+		now.Lost = maps.Clone(damage.beyondRepair)
+	}
+	damage.mu.Unlock()
+	var was scrubNote
+	if n.disk.Note(disk.ScrubNote, &was); now.InDoubt != was.InDoubt || now.After != was.After || !maps.Equal(now.Lost, was.Lost) {
+		_ = n.disk.SetNote(disk.ScrubNote, now) // a failure stops the node
+	}
+}
+
+// checkPacks is K4: it ends the doubt about the files of a disk that is unbroken, and had none when it stopped.
+// One that is read in a moment keeps the doubt, and so counts only once it is known to be sound. It says whether the node still runs.
+func (n *node) checkPacks() bool {
+	for !n.seated.Load() {
+		if !ctxtime.Sleep(n.ctx, followEvery) {
+			return false
+		}
+	}
+	var was scrubNote
+	if n.disk.Note(disk.ScrubNote, &was); was.InDoubt {
+		return true
+	}
+	size, err := n.disk.CheckPacks()
+	if err != nil {
+		n.Logger.Warn("reading all its files, since a pack is damaged", "error", err)
+	}
+	if err != nil || size <= n.quickRead {
+		return true
+	}
+	for key, confirmed := range was.Lost {
+		n.files.damage.giveUp(key, confirmed)
+	}
+	n.files.damage.cleared(1)
+	return true
+}
+
+// scrub reads every file: at full speed while they are in doubt, and otherwise slowly, after a start and then once a day.
 func (n *node) scrub() {
 	damage := &n.files.damage
-	scrubbedAt, recheckedAt := time.Now(), time.Now()
-	for more := true; more; more = ctxtime.Sleep(n.ctx, time.Second) {
+	var was scrubNote
+	n.disk.Note(disk.ScrubNote, &was)
+	after, dueAt, recheckedAt := was.After, time.Now(), time.Now()
+	headsRead := false
+	defer func() { n.noteScrub(after) }()
+	for {
+		n.noteScrub(after)
 		if mark, inDoubt := damage.doubt(); inDoubt {
 			if n.repairAll() == nil {
+				n.forgetDamagedPacks()
 				damage.cleared(mark)
 			}
-			scrubbedAt = time.Now()
-		} else if time.Since(scrubbedAt) >= scrubEvery {
-			n.lookForDamage()
-			scrubbedAt = time.Now()
+			after, dueAt = "", time.Now().Add(scrubEvery)
+		} else if time.Now().After(dueAt) {
+			if !headsRead {
+				n.readHeads()
+			}
+			after = n.lookForDamage(after)
+			if headsRead = after != ""; !headsRead {
+				dueAt = time.Now().Add(scrubEvery)
+			}
+		} else if !ctxtime.Sleep(n.ctx, time.Second) {
+			return
+		}
+		if n.ctx.Err() != nil || n.disk.Err() != nil {
+			return
 		}
 		if time.Since(recheckedAt) >= recheckLost {
 			for _, key := range damage.givenUp() {
@@ -128,10 +201,24 @@ func (n *node) scrub() {
 	}
 }
 
+// forgetDamagedPacks follows a repair, so that the next start doesn't count on packs whose files are now elsewhere.
+func (n *node) forgetDamagedPacks() {
+	if _, err := n.disk.CheckPacks(); err != nil {
+		n.reclaim()
+	}
+}
+
+// readHeads finds any damage in that part of the index, which fails the disk.
+func (n *node) readHeads() {
+	for range n.walk(disk.Heads) { //nolint:revive // reading them is the check
+	}
+}
+
 // repairAll returns once every file is sound or beyond repair. It fails only if the node stops.
 func (n *node) repairAll() error {
 	var repairs errgroup.Group
 	transfers := newTransfers(storage.MaxFile)
+	n.readHeads()
 	for key, value := range n.walk(disk.Files) {
 		info, _ := disk.DecodeFileInfo(value) // a value that doesn't decode fails the disk when the file is read
 		if _, err := n.disk.ReadFile(key, 0, disk.Whole); errors.Is(err, disk.ErrDamaged) {
@@ -145,15 +232,22 @@ func (n *node) repairAll() error {
 	return errors.Join(repairs.Wait(), n.ctx.Err(), n.disk.Err())
 }
 
-// lookForDamage stops as soon as the files are in doubt.
-func (n *node) lookForDamage() {
+// lookForDamage goes on from a key for a while, and returns where it has stopped, or "" at the end. It stops as soon as the files are in doubt.
+func (n *node) lookForDamage(from string) (next string) {
 	turn, _ := pace.NewGate(pace.Config{Limits: scrubLimits}).Enter(n.ctx) // if the node stops, so does the walk
 	defer turn.Leave()
-	for key := range n.walk(disk.Files) {
-		n.files.noteDamage(key, n.disk.CheckFile(key))
-		if _, inDoubt := n.files.damage.doubt(); inDoubt {
-			return
+	began := time.Now()
+	next = from
+	for key := range n.walkFrom(disk.Files, from) {
+		if _, inDoubt := n.files.damage.doubt(); inDoubt || time.Since(began) >= scrubStint {
+			return key
 		}
+		n.files.noteDamage(key, n.disk.CheckFile(key))
+		next = key
 		_ = turn.Yield(n.ctx)
 	}
+	if n.ctx.Err() != nil {
+		return next
+	}
+	return ""
 }

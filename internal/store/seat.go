@@ -97,9 +97,14 @@ func (n *node) decide(ctx context.Context, input func() error) error {
 		return err
 	}
 	n.card.Store(new(n.seat.Card()))
-	if !n.seat.Seated() || n.seated.Swap(true) {
+	if !n.seat.Seated() || n.seated.Load() {
 		return nil
 	}
+	if err := n.recallProgress(n.seat.Unbroken()); err != nil {
+		n.stop(err)
+		return err
+	}
+	n.seated.Store(true)
 	n.Peers.SetOrdinal(n.seat.Incarnation())
 	n.heads.with((*quorum.Store).AskAgain)
 	if n.seat.VotesAtOnce() {

@@ -71,9 +71,11 @@ func (n *node) probeDisk() {
 }
 
 // walk yields a table a page at a time, so that slow work pins no old version of the database.
-func (n *node) walk(t disk.Table) iter.Seq2[string, []byte] {
+func (n *node) walk(t disk.Table) iter.Seq2[string, []byte] { return n.walkFrom(t, "") }
+
+func (n *node) walkFrom(t disk.Table, from string) iter.Seq2[string, []byte] {
 	return func(yield func(string, []byte) bool) {
-		for q := (query{table: t, limit: pageRows}); ; {
+		for q := (query{table: t, from: from, limit: pageRows}); ; {
 			p := n.page(q)
 			for _, row := range p.rows {
 				if n.ctx.Err() != nil || !yield(row.key, row.value) {

@@ -23,13 +23,17 @@ var (
 func foundWide(t *testing.T, groups ...[]string) *rig {
 	t.Parallel()
 	r := newRig(t, groups...)
+	r.bind()
+	return r
+}
+
+func (r *rig) bind() {
 	r.found()
 	r.Bind(rigID)
 	r.await("the stores to know their storage", func() bool {
-		_, err := r.Read(t.Context(), "t")
-		return err == nil && !slices.ContainsFunc(groups[0], func(store string) bool { return len(r.report(store).Roster) < len(groups[0]) })
+		_, err := r.Read(r.Context(), "t")
+		return err == nil && !slices.ContainsFunc(r.groups[0], func(store string) bool { return len(r.report(store).Roster) < len(r.groups[0]) })
 	})
-	return r
 }
 
 func (r *rig) all(stores []string, do func(string)) {

@@ -143,6 +143,10 @@ func (s *Seating) Incarnation() uint64 { return s.incarnation }
 // Proved says whether its disk has all that it ever acknowledged.
 func (s *Seating) Proved() bool { return s.proved }
 
+// Unbroken says whether the disk is as the store's last start on it left it, and no copy. For one of six that is no proof
+// that it is the latest, which such a store doesn't need (V6).
+func (s *Seating) Unbroken() bool { return s.proved || s.resumed && s.cfg.Stamp.has(s.cfg.Witness) }
+
 // VotesAtOnce says whether the store needn't wait for S2.
 func (s *Seating) VotesAtOnce() bool { return s.proved || s.resumed }
 

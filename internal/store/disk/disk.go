@@ -36,10 +36,12 @@ const (
 	Due    Table = 's' // SweepAt, as eight big-endian bytes, and name: nothing
 	Files  Table = 'f' // FileKey: its FileInfo
 	Leases Table = 'l' // a tenant's name: its head in brief. It has every head but those that are cold and known to be settled (S6)
+	Log    Table = 'n' // a number, as eight big-endian bytes: the start that wrote the entry, a table and a key
 
 	smallFiles  Table = 'd' // FileKey: the file's bytes; only release 0.1 wrote it
 	holesToMake Table = 'u' // a pack and an offset, as eight big-endian bytes each: the size of a deleted file
 	unsearched  Table = 'p' // the same, for offset 0: nothing. A crash may have left unlisted files in the pack
+	packLengths Table = 'k' // the same: where the pack's last file ends
 	toShred     Table = 'x' // a name, a zero byte and a head's version: the name, or nothing for all names. Its heads up to that one are still to be erased
 	identity    Table = 'v' // the directory's format and its owner, and what identity.go adds
 )
@@ -47,7 +49,8 @@ const (
 func (t Table) key(k string) []byte { return append(append(make([]byte, 0, 1+len(k)), byte(t)), k...) }
 
 const (
-	directoryFormat = 3 // 1 had no stamp and 2 no Leases, and a release that wrote them would let those go stale
+	directoryFormat = 4 // 1 had no stamp, 2 no Leases and 3 no Log, and a release that wrote them would let those go stale
+	unloggedFormat  = 3 // a directory keeps it until [Disk.BeginLog]
 	indexDir        = "index"
 	packsDir        = "packs"
 )
@@ -61,6 +64,7 @@ var ErrIndexDamaged = errors.New("the store's index is damaged")
 // back empty. So nothing that was read may leave the store before a look at Err.
 type Disk struct {
 	dir     string
+	owner   string
 	log     *slog.Logger
 	db      *pebble.DB
 	indexFS indexFS
@@ -74,6 +78,8 @@ type Disk struct {
 
 	indexSyncs, packSyncs stall
 	stamper               stamper
+	changeLog             changeLog
+	reclaiming            sync.Mutex // held while packs are removed or checked
 	syncs                 batcher[struct{}]
 	pendingFiles          batcher[pendingFile]
 
@@ -83,7 +89,7 @@ type Disk struct {
 
 // Open opens or creates a store's directory. owner describes the store, and may never change.
 func Open(dir, owner string, log *slog.Logger) (*Disk, error) {
-	d := &Disk{dir: dir, log: log, space: space{dir: dir}, packs: packs{dir: filepath.Join(dir, packsDir), writing: map[uint64]int{}}}
+	d := &Disk{dir: dir, owner: owner, log: log, space: space{dir: dir}, packs: packs{dir: filepath.Join(dir, packsDir), writing: map[uint64]int{}}}
 	d.stopHoles, d.changes.began = func() {}, time.Now()
 	d.failed, d.fail = context.WithCancelCause(context.Background())
 	if err := cmp.Or(os.MkdirAll(d.packs.dir, 0o700), fsutil.SyncDir(dir), fsutil.SyncDir(filepath.Dir(dir))); err != nil {
@@ -103,9 +109,10 @@ func Open(dir, owner string, log *slog.Logger) (*Disk, error) {
 		d.check(err)
 		return nil, d.Err()
 	}
-	if err := cmp.Or(d.claim(owner), os.Chmod(index, 0o700)); err != nil { // Pebble lets every user read its files
+	if err := cmp.Or(d.claim(), os.Chmod(index, 0o700)); err != nil { // Pebble lets every user read its files
 		return nil, errors.Join(err, d.Close())
 	}
+	d.openLog()
 	if err := d.unloadSmallFiles(); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
@@ -133,25 +140,29 @@ func (d *Disk) options(log *slog.Logger) *pebble.Options {
 }
 
 // claim marks a new directory as this store's, and refuses one that is another's.
-func (d *Disk) claim(owner string) error {
+func (d *Disk) claim() error {
 	value, ok := d.get(identity, "")
 	if !ok {
 		d.write(func(b *pebble.Batch) {
-			_ = b.Set(identity.key(""), wire.Bytes([]byte{directoryFormat}, owner), nil)
+			d.setFormat(b, unloggedFormat)
 			_ = b.Set(identity.key(directoryKey), wire.Fixed(nil, max(rand.Uint64(), EarlierDirectory+1)), nil)
 		})
 		return d.Sync()
 	}
 	r := wire.NewReader(value)
 	version := r.VersionUpTo("the store's directory", directoryFormat)
-	if was := r.Text(); r.Err() == nil && was != owner {
-		return fmt.Errorf("%s belongs to %s, and can't be used by %s: start the store with its old name and lists of stores", d.dir, was, owner)
+	if was := r.Text(); r.Err() == nil && was != d.owner {
+		return fmt.Errorf("%s belongs to %s, and can't be used by %s: start the store with its old name and lists of stores", d.dir, was, d.owner)
 	}
-	if r.Close() == nil && version < directoryFormat {
+	if r.Close() == nil && version < unloggedFormat {
 		d.indexAllHeads()
-		d.write(func(b *pebble.Batch) { _ = b.Set(identity.key(""), wire.Bytes([]byte{directoryFormat}, owner), nil) })
+		d.write(func(b *pebble.Batch) { d.setFormat(b, unloggedFormat) })
 	}
 	return r.Close()
+}
+
+func (d *Disk) setFormat(b *pebble.Batch, format byte) {
+	_ = b.Set(identity.key(""), wire.Bytes([]byte{format}, d.owner), nil)
 }
 
 // SetIndexAside moves a closed directory's database to index.damaged, so that the next Open starts

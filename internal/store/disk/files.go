@@ -140,12 +140,12 @@ func (d *Disk) Put(key string, data []byte, how Manner) error {
 		return syscall.ENOSPC
 	}
 	if len(data) == 0 {
-		d.replace(old, 0, func(b *pebble.Batch) { _ = b.Set(Files.key(key), info.encode(), nil) })
+		d.replace(key, old, info)
 		return d.Err()
 	}
 	err = d.writePacked(data, how, func(e extent) {
 		info.pack, info.offset = e.pack, e.offset
-		d.replace(old, info.Size, func(b *pebble.Batch) { _ = b.Set(Files.key(key), info.encode(), nil) })
+		d.replace(key, old, info)
 	})
 	return cmp.Or(err, d.Err())
 }
@@ -223,7 +223,7 @@ func (d *Disk) DeleteFile(key string, at int64) {
 	}
 	defer d.lock(key)()
 	if old, err := d.Stat(key); !errors.Is(err, ErrDeleted) {
-		d.replace(old, 0, func(b *pebble.Batch) { _ = b.Set(Files.key(key), FileInfo{DeletedAt: at}.encode(), nil) })
+		d.replace(key, old, FileInfo{DeletedAt: at})
 	}
 }
 
@@ -231,17 +231,25 @@ func (d *Disk) DeleteFile(key string, at int64) {
 func (d *Disk) ForgetFile(key string) {
 	defer d.lock(key)()
 	old, _ := d.Stat(key)
-	d.replace(old, 0, func(b *pebble.Batch) { _ = b.Delete(Files.key(key), nil) })
+	d.write(func(b *pebble.Batch) {
+		orderHole(b, old.extent())
+		_ = b.Delete(Files.key(key), nil)
+	})
+	d.replaced(old, 0)
 }
 
-// replace changes a file's entry, and frees the bytes of the old one. size is that of the new file, if any.
-func (d *Disk) replace(old FileInfo, size int64, change func(*pebble.Batch)) {
-	d.write(func(b *pebble.Batch) {
-		if old.pack != 0 {
-			orderHole(b, old.extent())
-		}
-		change(b)
+// replace changes a file's entry, and frees the bytes of the old one.
+func (d *Disk) replace(key string, old, next FileInfo) {
+	d.writeLogged(Files, key, func(b *pebble.Batch) {
+		orderHole(b, old.extent())
+		d.raiseLength(b, next.pack, next.offset+next.Size)
+		_ = b.Set(Files.key(key), next.encode(), nil)
 	})
+	d.replaced(old, next.Size)
+}
+
+// replaced follows the write that has ended an old entry. size is that of the new file, if any.
+func (d *Disk) replaced(old FileInfo, size int64) {
 	d.growth.Add(min(size, 1) - min(old.Size, 1))
 	if old.pack != 0 {
 		d.holesOrdered.Store(true)

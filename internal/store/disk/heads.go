@@ -34,7 +34,7 @@ func (d *Disk) States(after string) iter.Seq2[string, storage.State] {
 
 // PutState replaces a name's state. The caller runs one change of a name at a time.
 func (d *Disk) PutState(name string, old, next storage.State) {
-	d.write(func(b *pebble.Batch) {
+	d.writeLogged(Heads, name, func(b *pebble.Batch) {
 		_ = b.Set(Heads.key(name), next.Append(nil), nil)
 		moveDue(b, name, old.Head.SweepAt, next.Head.SweepAt)
 		if next.Head.Version != old.Head.Version {

@@ -31,8 +31,14 @@ func (e extent) key() string {
 	return string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, e.pack), uint64(e.offset)))
 }
 
+func parseExtentKey(key string) extent {
+	return extent{pack: binary.BigEndian.Uint64([]byte(key)), offset: int64(binary.BigEndian.Uint64([]byte(key[8:])))}
+}
+
 func orderHole(b *pebble.Batch, e extent) {
-	_ = b.Set(holesToMake.key(e.key()), wire.Int(nil, e.size), nil)
+	if e.pack != 0 {
+		_ = b.Set(holesToMake.key(e.key()), wire.Int(nil, e.size), nil)
+	}
 }
 
 func (d *Disk) startHoles() {
@@ -54,8 +60,12 @@ func (d *Disk) startHoles() {
 func (d *Disk) makeHoles(ctx context.Context) {
 	byPack := map[uint64][]extent{}
 	for key, value := range d.Scan(holesToMake, "") {
-		e := extent{binary.BigEndian.Uint64([]byte(key)), int64(binary.BigEndian.Uint64([]byte(key[8:]))), wire.NewReader(value).Int()}
+		e := parseExtentKey(key)
+		e.size = wire.NewReader(value).Int()
 		byPack[e.pack] = append(byPack[e.pack], e)
+	}
+	if len(byPack) == 0 || d.Sync() != nil { // or a crash could bring back a file's entry without its bytes
+		return
 	}
 	leisure, cancel := context.WithTimeout(ctx, restsEnd)
 	defer cancel()

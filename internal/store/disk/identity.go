@@ -48,6 +48,12 @@ const (
 // StartsNote holds the starts of a peer.
 func StartsNote(peer string) Note { return Note("starts " + peer) }
 
+// CursorNote holds the position in a peer's log up to which the store has all that the peer had (K3).
+func CursorNote(peer string) Note { return Note("cursor " + peer) }
+
+// ScrubNote holds what the store knows of the state of its files.
+const ScrubNote Note = "scrub"
+
 // Note reads one into v, and says whether there is one.
 func (d *Disk) Note(name Note, v any) bool {
 	value, ok := d.get(identity, string(name))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -77,18 +78,23 @@ func (p *packs) release(e extent, failed bool) {
 	}
 }
 
-// finished returns the packs that will get no more files.
-func (p *packs) finished() (map[uint64]int64, error) {
+// finished returns the packs that will get no more files: of those that are there, and of some that may be gone.
+func (p *packs) finished(known []uint64) (map[uint64]bool, error) {
 	entries, err := os.ReadDir(p.dir)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	used := map[uint64]int64{}
 	for _, entry := range entries {
-		if pack, err := strconv.ParseUint(entry.Name(), 16, 64); err == nil && pack != p.last.pack && p.writing[pack] == 0 {
-			used[pack] = 0
+		if pack, err := strconv.ParseUint(entry.Name(), 16, 64); err == nil {
+			known = append(known, pack)
 		}
 	}
-	return used, err
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	finished := map[uint64]bool{}
+	for _, pack := range known {
+		if pack != p.last.pack && p.writing[pack] == 0 {
+			finished[pack] = true
+		}
+	}
+	return finished, err
 }
 
 // read uses room if that is large enough.
@@ -193,25 +199,31 @@ func (d *Disk) syncPack(f *os.File) error {
 
 // Reclaim removes the packs that hold no file, and frees the space that a crash has left in others.
 func (d *Disk) Reclaim() error {
-	used, err := d.packs.finished()
+	d.reclaiming.Lock()
+	defer d.reclaiming.Unlock()
+	logged, _ := d.LogEnd()
+	finished, err := d.packs.finished(slices.Collect(maps.Keys(d.listedLengths())))
 	if err != nil {
 		return err
 	}
-	d.eachExtent(func(e extent) {
-		if _, finished := used[e.pack]; finished {
-			used[e.pack] += e.end() - e.offset
-		}
-	})
+	uses := d.packUses()
+	if logged.Start != 0 {
+		d.saveLengths(uses, finished)
+	}
+	if err := d.Sync(); err != nil { // or a crash could bring back what counts on a pack
+		return err
+	}
 	wasteful := map[uint64][]extent{}
 	var searched []extent
-	for pack, bytes := range used {
+	for pack := range finished {
 		var stat syscall.Stat_t
+		bytes := uses[pack].bytes
 		_, suspect := d.get(unsearched, extent{pack: pack}.key())
 		if suspect {
 			searched = append(searched, extent{pack: pack})
 		}
 		if bytes == 0 && d.Err() == nil {
-			err = errors.Join(err, os.Remove(d.packs.path(pack)))
+			err = errors.Join(err, os.RemoveAll(d.packs.path(pack)))
 		} else if suspect || syscall.Stat(d.packs.path(pack), &stat) == nil && stat.Blocks*512 > bytes+packSlack {
 			wasteful[pack] = []extent{{pack, packBytes, 0}}
 		}

@@ -56,11 +56,26 @@ func (s *Store) Merged() bool { return s.merge.done }
 // Scanning says whether the store is still going through a peer's table.
 func (s *Store) Scanning(peer int) bool { return s.merge.scans[peer].running }
 
-// Rescan goes through a peer's table again, to pick up missed writes. Calls don't wait for it.
-func (s *Store) Rescan(peer int) {
-	if !s.Scanning(peer) {
-		s.startScan(peer)
+// Rescan goes through a peer's table from its beginning, to pick up missed writes. Calls don't wait for it.
+func (s *Store) Rescan(peer int) { s.startScan(peer) }
+
+// TakeIn merges a state from a peer's log of changes, and says whether there was room for it.
+func (s *Store) TakeIn(name string, theirs storage.State) bool {
+	if s.cfg.Table.Full() {
+		return false
 	}
+	s.takeIn(name, theirs)
+	return true
+}
+
+// EndScan hears that a peer's log has brought all that a scan would have (K3).
+func (s *Store) EndScan(peer int) {
+	sc := &s.merge.scans[peer]
+	sc.running = false
+	s.disk.afterSync(func() {
+		sc.mergedAll = true
+		s.finishMerge()
+	})
 }
 
 // AskAgain repeats the scans' questions now, for a store whose messages were held back.
