@@ -35,15 +35,14 @@ func untilSet(started *atomic.Bool) func() time.Duration {
 }
 
 // insist tries until step succeeds, or else the node stops.
-func (n *node) insist(what string, step func() error) bool {
+func (n *node) insist(what string, step func() error) {
 	for range passRetries.Tries(n.ctx) {
 		err := step()
 		if err == nil {
-			return true
+			return
 		}
 		n.Logger.Debug(what, "error", err)
 	}
-	return false
 }
 
 // follow takes what a peer has after this store has started, and again whenever the peer has restarted or says that
