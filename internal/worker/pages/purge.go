@@ -1,16 +1,21 @@
 package pages
 
 import (
+	"context"
 	"os"
 	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/pace"
 	"paddock/internal/worker/pages/pagefile"
 )
 
 // tidyEvery is how often the disk cache and the spill file forget the tenants that have left. A worker doesn't hear
 // when such a tenant is deleted, and its pages mustn't stay on the disk for good.
 const tidyEvery = 10 * time.Minute
+
+// tidyWithin is for how long a tidying rests between its steps. Each hole that it makes delays the log's fsyncs.
+const tidyWithin = 3 * time.Minute
 
 // A disk cache that an earlier process left is kept if that had tidied it within keepFor. Its tenants
 // then have until the next tidying is due, and at least returnFor, to come back. So however often a
@@ -38,7 +43,7 @@ func (c *Cache) markTidied() {
 // Purge erases what is cached of a deleted tenant.
 func (c *Cache) Purge(tenant lease.TenantID) {
 	c.unfollow(tenant)
-	c.store.Purge(func(owner lease.TenantID) bool { return owner == tenant })
+	c.store.Purge(func(owner lease.TenantID) bool { return owner == tenant }, func() {})
 }
 
 // used is called with c.mu held.
@@ -64,10 +69,20 @@ func (c *Cache) tidy() {
 	}
 	c.tidier.Reset(tidyEvery)
 	c.mu.Unlock()
-	c.store.Purge(func(owner lease.TenantID) bool { return !keep[owner] })
+	ctx, cancel := context.WithTimeout(context.Background(), tidyWithin)
+	defer cancel()
+	turn, _ := pace.NewGate(pace.Config{Limits: choreLimits}).Enter(ctx) // once ctx has ended, the rest goes on without one
+	defer turn.Leave()
+	rest := func() { _ = turn.Yield(ctx) }
+	c.store.Purge(func(owner lease.TenantID) bool { return !keep[owner] }, rest)
 	if len(converted) > 0 {
-		c.store.PurgePlain(func(owner lease.TenantID) bool { return converted[owner] })
+		c.store.PurgePlain(func(owner lease.TenantID) bool { return converted[owner] }, rest)
 	}
 	c.spill.erase()
-	c.markTidied()
+	c.mu.Lock()
+	closed := c.open == nil // and so it may have erased only some
+	c.mu.Unlock()
+	if !closed {
+		c.markTidied()
+	}
 }

@@ -13,13 +13,15 @@ import (
 // ageEvery is how long a stored page stays in memory unused: from once to twice this. The disk cache still has it.
 const ageEvery = 2 * time.Minute
 
-var ageLimits = pace.Limits{Floor: 1.0 / 64, Usual: 1.0 / 16, Ceiling: 1.0 / 16}
+// choreLimits let a chore work for a sixteenth of the time at most.
+var choreLimits = pace.Limits{Floor: 1.0 / 64, Usual: 1.0 / 16, Ceiling: 1.0 / 16}
 
-// age frees the stored pages that haven't been used since its last call.
+// age frees the stored pages, and their indexes, that haven't been used since its last call.
 func (c *Cache) age() {
 	ctx := context.Background()
-	turn, _ := pace.NewGate(pace.Config{Limits: ageLimits}).Enter(ctx) // it fails only when its context ends
+	turn, _ := pace.NewGate(pace.Config{Limits: choreLimits}).Enter(ctx) // it fails only when its context ends
 	defer turn.Leave()
+	c.store.Age()
 	for word := range (c.frames.reach() + 63) / 64 {
 		for unused := ^c.frames.recent[word].Swap(0); unused != 0; unused &= unused - 1 {
 			if f := word*64 + uint64(bits.TrailingZeros64(unused)); f < uint64(len(c.frames.tags)) {

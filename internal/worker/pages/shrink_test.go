@@ -1,7 +1,11 @@
 package pages_test
 
 import (
+	"slices"
 	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
 
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagestest"
@@ -32,6 +36,30 @@ func TestOnlyUnsavedPagesAndThoseInUseStayInMemory(t *testing.T) {
 	wantContent(t, tenant.DB, want)
 	if reads := s.reads.Load(); reads > 0 {
 		t.Errorf("%d reads went past the disk cache", reads)
+	}
+}
+
+func TestIndexesThatNobodyReadsLeaveMemory(t *testing.T) {
+	s, metrics := newProbe(), prometheus.NewRegistry()
+	cache := newCache(t, pages.Config{Storage: s, Metrics: metrics})
+	held := func() float64 {
+		families, err := metrics.Gather()
+		must(t, err)
+		at := slices.IndexFunc(families, func(f *dto.MetricFamily) bool { return f.GetName() == "paddock_pages_index_bytes" })
+		return families[at].GetMetric()[0].GetGauge().GetValue()
+	}
+	tenant, want := pagestest.Open(t, cache, s, "books"), noise(1, 100*pageSize)
+	must(t, tenant.Write(t.Context(), want, 0))
+	save(t, tenant)
+	for range 2 {
+		cache.Age()
+		if cache.Age(); held() != 0 {
+			t.Errorf("an unused index takes %v bytes", held())
+		}
+		wantContent(t, tenant.DB, want)
+		if cache.Age(); held() == 0 {
+			t.Error("an index that has just been read is gone")
+		}
 	}
 }
 

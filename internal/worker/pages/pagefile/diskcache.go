@@ -22,6 +22,8 @@ const (
 	syncChunks = 32
 	// writeChunks is the most in one write.
 	writeChunks = 16
+	// eraseSlots is how many slots are erased between two rests, and scanSlots how many are looked at under the lock.
+	eraseSlots, scanSlots = 8, 1024
 )
 
 // A fileKey names a file across tenants. It holds the owner's id, not its name, so that a reused
@@ -57,7 +59,8 @@ type diskCache struct {
 	index  map[chunkKey]int
 	chunks map[fileKey]int // how many are in the index
 	slots  []diskSlot
-	free   []int
+	free   []int    // slots that may have old bytes, in the order in which they were freed
+	holes  []int    // free slots that have been erased
 	dirty  []uint32 // by slot: how many of its bytes may not be zeros
 	hand   int      // of the eviction clock
 }
@@ -239,9 +242,13 @@ func (c *diskCache) reserve(n int, grow bool) (slots []int) {
 
 // vacate is called with c.mu held.
 func (c *diskCache) vacate(grow bool) (int, bool) {
-	if last := len(c.free) - 1; last >= 0 && (grow || c.dirty[c.free[last]] > 0) {
-		slot := c.free[last]
-		c.free = c.free[:last]
+	from := &c.free
+	if len(c.free) == 0 && grow {
+		from = &c.holes
+	}
+	if last := len(*from) - 1; last >= 0 {
+		slot := (*from)[last]
+		*from = (*from)[:last]
 		return slot, true
 	}
 	if !grow && len(c.index) == 0 {
@@ -290,7 +297,13 @@ func (c *diskCache) unlink(slot int) {
 func (c *diskCache) release(slots []int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.free = append(c.free, slots...)
+	for _, slot := range slots {
+		if c.dirty[slot] > 0 {
+			c.free = append(c.free, slot)
+		} else {
+			c.holes = append(c.holes, slot)
+		}
+	}
 }
 
 // forget frees the chunks that hold the extent.
@@ -305,35 +318,47 @@ func (c *diskCache) forget(key fileKey, at extent) {
 	}
 }
 
-// purge erases from the disk the chunks of the owners that doomed picks, and whatever free slots hold.
-func (c *diskCache) purge(doomed func(fileKey) bool) {
-	var slots []int
-	c.mu.Lock()
-	for slot := range c.slots {
-		if s := &c.slots[slot]; s.length > 0 && doomed(s.key.fileKey) {
-			c.unlink(slot)
-			slots = append(slots, slot)
+// purge erases from the disk the chunks of the files that doomed picks, and whatever free slots hold.
+// It calls rest between its steps, with no lock held.
+func (c *diskCache) purge(doomed func(fileKey) bool, rest func()) {
+	for slot, more := 0, true; more; rest() {
+		c.mu.Lock()
+		for end := min(slot+scanSlots, len(c.slots)); slot < end; slot++ {
+			if s := &c.slots[slot]; s.length > 0 && doomed(s.key.fileKey) {
+				c.unlink(slot)
+				c.free = append(c.free, slot)
+			}
 		}
+		more = slot < len(c.slots)
+		c.mu.Unlock()
 	}
-	c.mu.Unlock()
-	c.erase(slots)
+	c.eraseFree(rest)
 }
 
 // shrink gives so many bytes back to the disk, or all that the cache has.
 func (c *diskCache) shrink(bytes int64) {
-	bytes -= c.erase(nil)
+	bytes -= c.eraseFree(func() {})
 	c.erase(c.reserve(int((bytes+chunkSize-1)/chunkSize), false))
 }
 
-// erase frees the room of slots that are the caller's, and of all free ones. It returns how much they held.
+// eraseFree erases the slots that are free now, unless they are reused first. It returns how much they held.
+func (c *diskCache) eraseFree(rest func()) (bytes int64) {
+	c.mu.Lock()
+	for left := len(c.free); left > 0 && len(c.free) > 0; left -= eraseSlots {
+		oldest := slices.Clone(c.free[:min(eraseSlots, len(c.free))])
+		c.free = c.free[len(oldest):]
+		c.mu.Unlock()
+		bytes += c.erase(oldest)
+		rest()
+		c.mu.Lock()
+	}
+	c.mu.Unlock()
+	return bytes
+}
+
+// erase frees the room of slots that are the caller's, and releases them. It returns how much they held.
 func (c *diskCache) erase(slots []int) (bytes int64) {
 	c.mu.Lock()
-	c.free = slices.DeleteFunc(c.free, func(slot int) bool {
-		if c.dirty[slot] > 0 {
-			slots = append(slots, slot)
-		}
-		return c.dirty[slot] > 0
-	})
 	for _, slot := range slots {
 		bytes += int64(c.dirty[slot])
 		c.dirty[slot] = 0

@@ -3,6 +3,7 @@ package pagefile
 import (
 	"bytes"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -41,18 +42,25 @@ func TestTheDiskCacheGivesBackWhatItWasGiven(t *testing.T) {
 			}
 			return found
 		}
+		write := func(t *rapid.T) {
+			key, at, data := draw(t)
+			fits := len(c.index)*chunkSize+len(data)+chunkSize <= room
+			c.write(key, at.start, data)
+			if !read(key, at, data) && fits {
+				t.Fatal("it isn't there")
+			}
+		}
 		t.Repeat(map[string]func(*rapid.T){
-			"write": func(t *rapid.T) {
-				key, at, data := draw(t)
-				fits := len(c.index)*chunkSize+len(data)+chunkSize <= room
-				c.write(key, at.start, data)
-				if !read(key, at, data) && fits {
-					t.Fatal("it isn't there")
-				}
-			},
+			"write":  write,
 			"read":   func(t *rapid.T) { read(draw(t)) },
 			"forget": func(t *rapid.T) { key, at, _ := draw(t); c.forget(key, at) },
-			"purge":  func(*rapid.T) { c.purge(func(file fileKey) bool { return file.owner[0] == 0 }) },
+			"purge": func(t *rapid.T) {
+				c.purge(func(file fileKey) bool { return file.owner[0] == 0 }, func() {
+					if rapid.Bool().Draw(t, "meanwhile") {
+						write(t)
+					}
+				})
+			},
 			"restart": func(t *rapid.T) {
 				key, at, data := draw(t)
 				had := read(key, at, data)
@@ -64,6 +72,34 @@ func TestTheDiskCacheGivesBackWhatItWasGiven(t *testing.T) {
 			},
 		})
 	})
+}
+
+// A hole delays the fsyncs of the log, and the cache's lock delays reads.
+func TestAPurgeErasesInSmallStepsAndOthersGoOnBetweenThem(t *testing.T) {
+	const chunks = 10 * eraseSlots
+	path := filepath.Join(t.TempDir(), "cache")
+	c, err := openDiskCache(path, chunks*chunkSize, false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.close()
+	gone, stays := fileKey{owner: lease.TenantID{1}}, fileKey{owner: lease.TenantID{2}}
+	c.write(gone, 0, bytes.Repeat([]byte{1}, chunks*chunkSize))
+	held := func(b byte) int {
+		file, _ := os.ReadFile(path)
+		return bytes.Count(file, []byte{b})
+	}
+	left, added := held(1), 0
+	c.purge(func(file fileKey) bool { return file == gone }, func() {
+		if erased := left - held(1); erased > eraseSlots*chunkSize {
+			t.Errorf("one step erased %d chunks", erased/chunkSize)
+		}
+		c.write(stays, uint32(added)*chunkSize, bytes.Repeat([]byte{2}, 100))
+		left, added = held(1), added+1
+	})
+	if held(1) != 0 || held(2) != 100*added {
+		t.Errorf("the file has %d bytes of the purged tenant, and %d of the other's %d", held(1), held(2), 100*added)
+	}
 }
 
 func FuzzParseEntry(f *testing.F) {

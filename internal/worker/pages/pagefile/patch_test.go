@@ -76,7 +76,9 @@ func (c *churn) must(err error) {
 	}
 }
 
-func (c *churn) dropCaches() { c.files.store.Purge(func(lease.TenantID) bool { return true }) }
+func (c *churn) dropCaches() {
+	c.files.store.Purge(func(lease.TenantID) bool { return true }, func() {})
+}
 
 // check reads every page, and adds up what the index refers to in each file.
 func (c *churn) check() {
@@ -174,7 +176,7 @@ func TestAPatchedPageTakesOneRoundOfReads(t *testing.T) {
 			time.Sleep(time.Second)
 			return run(ctx)
 		})
-		c.files.store.disk.purge(func(fileKey) bool { return true })
+		c.files.store.disk.purge(func(fileKey) bool { return true }, func() {})
 		start := time.Now()
 		_, err := c.files.ReadPage(t.Context(), c.image, number, new(Page))
 		c.must(err)

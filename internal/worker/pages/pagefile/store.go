@@ -71,6 +71,9 @@ func NewStore(c Config) (*Store, error) {
 	room.Local().SetCache(room.Cache{Bytes: disk.bytes, Shrink: disk.shrink})
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "paddock_pages_disk_cache_bytes", Help: "Stored files cached on this worker's disk."},
 		func() float64 { return float64(disk.bytes()) })
+	nodes := newNodeCache(c.IndexBytes)
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "paddock_pages_index_bytes", Help: "Indexes of stored pages held in memory."},
+		func() float64 { return float64(nodes.bytes()) })
 	bulkWidth := float64(max(c.BulkBytes/maxFetch, 1))
 	building := admit.NewPool("worker's memory for new files", max(c.TransitBytes, 3*fileTarget))
 	admit.Report(c.Metrics, "files", building)
@@ -79,7 +82,7 @@ func NewStore(c Config) (*Store, error) {
 		building:  building,
 		storage:   c.Storage,
 		disk:      disk,
-		nodes:     newNodeCache(c.IndexBytes),
+		nodes:     nodes,
 		reads:     semaphore.NewWeighted(workerReads),
 		bulk:      pace.NewGate(pace.Config{Limits: pace.Limits{Floor: bulkWidth / 4, Usual: bulkWidth, Ceiling: bulkWidth}}),
 		copying:   pace.NewGate(pace.Config{Limits: copyLimits}),
@@ -102,16 +105,19 @@ func (s *Store) Close() error {
 // Latency returns how long storage takes to answer, or 0 if that isn't known yet.
 func (s *Store) Latency() time.Duration { return s.latency.least() }
 
-// Purge removes all that is cached of the tenants and templates that doomed picks.
-func (s *Store) Purge(doomed func(lease.TenantID) bool) {
+// Purge removes all that is cached of the tenants and templates that doomed picks. It calls rest between its steps.
+func (s *Store) Purge(doomed func(lease.TenantID) bool, rest func()) {
 	s.nodes.purge(doomed)
-	s.disk.purge(func(file fileKey) bool { return doomed(file.owner) })
+	s.disk.purge(func(file fileKey) bool { return doomed(file.owner) }, rest)
 }
 
 // PurgePlain removes from the disk cache the files that tenants had before they were encrypted.
-func (s *Store) PurgePlain(encrypted func(lease.TenantID) bool) {
-	s.disk.purge(func(file fileKey) bool { return file.file.plain() && encrypted(file.owner) })
+func (s *Store) PurgePlain(encrypted func(lease.TenantID) bool, rest func()) {
+	s.disk.purge(func(file fileKey) bool { return file.file.plain() && encrypted(file.owner) }, rest)
 }
+
+// Age frees the index nodes that haven't been used since its last call.
+func (s *Store) Age() { s.nodes.age() }
 
 // An Owner is the name in storage that files lie beneath, and the tenant or template that has it.
 type Owner struct {
