@@ -1,9 +1,13 @@
 package api
 
-import "strings"
+import (
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
 
 // CreateToken is the optional body of POST /v1/tenants/{tenant}/tokens. DELETE on that path revokes
-// every token that the tenant has so far.
+// every token that the tenant has so far, or with ?subject= only that one's.
 type CreateToken struct {
 	ReadOnly   bool  `json:"read_only,omitempty"`
 	Changes    bool  `json:"changes,omitempty"`      // it may read the tenant's history, which shows deleted rows
@@ -13,6 +17,23 @@ type CreateToken struct {
 	// Rebuild makes a token for a schema tool, which may send PRAGMA foreign_keys=OFF in a call of its own. All of its SQL is taken
 	// to count on that: DROP TABLE keeps the rows that refer to the table, and a statement fails where it would cascade.
 	Rebuild bool `json:"rebuild,omitempty"`
+
+	// Subject says whom the token is for. The tokens of one subject can be revoked by themselves.
+	Subject string `json:"subject,omitempty"`
+	// Allow, unless it is nil, has all that the token may do, like "entries:read,insert" or "*:read". It then can't change the schema.
+	Allow    []string `json:"allow,omitzero"`
+	NoSchema bool     `json:"no_schema,omitempty"` // it can't change the schema
+}
+
+// MaxSubject is the most bytes that a subject may have.
+const MaxSubject = 255
+
+// CheckSubject refuses what can't name a person or a program. Its error begins with meant.
+func CheckSubject(meant, name string) error {
+	if name == "" || len(name) > MaxSubject || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) || name != strings.TrimSpace(name) {
+		return Errorf(BadRequest, "%s must be 1 to %d bytes of UTF-8, with no control character, and no space at either end", meant, MaxSubject)
+	}
+	return nil
 }
 
 // A Token answers the calls that make one: POST /v1/tenants/{tenant}/tokens,

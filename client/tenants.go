@@ -238,3 +238,8 @@ func (c *Client) CreateToken(ctx context.Context, name string, options api.Creat
 func (c *Client) RevokeTokens(ctx context.Context, name string) error {
 	return c.Call(ctx, http.MethodDelete, tenantPath(name)+"/tokens", nil, nil)
 }
+
+// RevokeSubject ends every token that the tenant has so far for one subject.
+func (c *Client) RevokeSubject(ctx context.Context, name, subject string) error {
+	return c.Call(ctx, http.MethodDelete, tenantPath(name)+"/tokens?subject="+url.QueryEscape(subject), nil, nil)
+}

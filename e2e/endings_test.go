@@ -27,6 +27,7 @@ func TestAnOldCopyOfStorageRevivesNoToken(t *testing.T) {
 			s.withRow("other")
 			s.admin("DELETE /v1/tenants/other/tokens", "").is(http.StatusNoContent)
 			renewed := bodyOf[api.Token](s.admin("POST /v1/tenants/other/tokens", "{}")).Token
+			ann := s.token("other", `{"subject": "ann"}`)
 			s.admin("POST /v1/tenants/acme/sleep", "").is(http.StatusOK)
 			s.admin("POST /v1/tenants/other/sleep", "").is(http.StatusOK)
 			s.must(devcluster.StopInOrder(s.Nodes))
@@ -35,6 +36,8 @@ func TestAnOldCopyOfStorageRevivesNoToken(t *testing.T) {
 
 			s.admin("DELETE /v1/tenants/acme/tokens", "").is(http.StatusNoContent)
 			s.admin("POST /v1/tenants/acme/sleep", "").is(http.StatusOK)
+			s.admin("DELETE /v1/tenants/other/tokens?subject=ann", "").is(http.StatusNoContent)
+			s.admin("POST /v1/tenants/other/sleep", "").is(http.StatusOK)
 			s.admin("DELETE /v1/tokens/named/job", "").is(http.StatusNoContent)
 			first := s.AdminToken
 			s.AdminToken = bodyOf[api.Token](s.admin("POST /v1/tokens/admin", "").is(http.StatusOK)).Token
@@ -53,6 +56,7 @@ func TestAnOldCopyOfStorageRevivesNoToken(t *testing.T) {
 				s.sqlOnAcme(ended, nil, "SELECT 1").refused(api.Unauthorized)
 			}
 			s.sqlOnAcme(kept, nil, "SELECT v FROM t").gives("kept")
+			s.sql(ann, "SELECT 1").refused(api.Unauthorized)
 			s.sql(renewed, "SELECT v FROM t").gives("kept")
 		})
 	}

@@ -38,9 +38,12 @@ type lentTransaction struct {
 	baton            any
 }
 
-func (s site) lend(name string) *lentTransaction {
-	x := &lentTransaction{site: s, name: name, token: s.create(name, "")}
-	s.sql(x.token, "CREATE TABLE t (n)").gives("")
+func (s site) lend(name string) *lentTransaction { return s.lendUnder(name, "") }
+
+// lendUnder takes the options of its token.
+func (s site) lendUnder(name, options string) *lentTransaction {
+	s.sql(s.create(name, ""), "CREATE TABLE t (n)").gives("")
+	x := &lentTransaction{site: s, name: name, token: s.token(name, options)}
 	x.borrow()
 	return x
 }

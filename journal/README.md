@@ -124,6 +124,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [Which tenants changed](changed-tenants.md) | Workers tell it quickly, and a census of the heads makes it complete |
 | [Which tenants may write without a migration](behind.md) | None that lacks one on which its application may count, until it has caught up or an operator says that it stays behind |
 | [Versions of a migration](versions.md) | Each database says which version it took, so that any copy of a bad one is held |
+| [Rights for tables](rights.md) | A statement notes what it needs while it compiles, and each run compares that with its token |
 
 ## Storage
 

@@ -18,7 +18,7 @@ func (conn *connection) printToken(cmd *cobra.Command, token string) error {
 }
 
 func (conn *connection) tenantToken() *cobra.Command {
-	var readOnly, changes, past, rebuild bool
+	var options api.CreateToken
 	var patience time.Duration
 	var lifetime func() (int64, error)
 	cmd := conn.command(&cobra.Command{
@@ -27,40 +27,53 @@ func (conn *connection) tenantToken() *cobra.Command {
 		Example: `  TOKEN=$(paddock tenant token acme)
   paddock tenant token acme --read-only --expires-in 24h
   paddock tenant token acme --read-only --patience 2m
+  paddock tenant token acme --subject app --no-schema
+  paddock tenant token acme --subject accountant --allow entries:read,insert --allow invoices:read
   paddock tenant token acme --rebuild --expires-in 1h`,
 	}, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		seconds, err := lifetime()
 		if err != nil {
 			return err
 		}
-		token, err := c.CreateToken(cmd.Context(), args[0], api.CreateToken{
-			ReadOnly: readOnly, Changes: changes, Past: past, Rebuild: rebuild, ExpiresInS: seconds, PatienceMS: (patience + time.Millisecond - 1).Milliseconds(),
-		})
+		options.ExpiresInS, options.PatienceMS = seconds, (patience + time.Millisecond - 1).Milliseconds()
+		token, err := c.CreateToken(cmd.Context(), args[0], options)
 		if err != nil {
 			return err
 		}
 		return conn.printToken(cmd, token)
 	})
-	cmd.Flags().BoolVar(&readOnly, "read-only", false, "the token can't write")
-	cmd.Flags().BoolVar(&changes, "changes", false, "the token can also read the change feed, which shows deleted rows")
-	cmd.Flags().BoolVar(&past, "past", false, "the token can also read the past, by names like TENANT@TAG, which shows deleted rows")
-	cmd.Flags().BoolVar(&rebuild, "rebuild", false, "the token is for a schema tool: it can leave foreign keys off, and its statements never cascade")
+	cmd.Flags().StringVar(&options.Subject, "subject", "", "the `name` of whoever the token is for, by which it can be revoked")
+	cmd.Flags().StringArrayVar(&options.Allow, "allow", nil, "allow only this `right`, like entries:read,insert,update,delete or '*:read'; may be repeated")
+	cmd.Flags().BoolVar(&options.NoSchema, "no-schema", false, "the token can't change the schema, as none with --allow can")
+	cmd.Flags().BoolVar(&options.ReadOnly, "read-only", false, "the token can't write")
+	cmd.Flags().BoolVar(&options.Changes, "changes", false, "the token can also read the change feed, which shows deleted rows")
+	cmd.Flags().BoolVar(&options.Past, "past", false, "the token can also read the past, by names like TENANT@TAG, which shows deleted rows")
+	cmd.Flags().BoolVar(&options.Rebuild, "rebuild", false, "the token is for a schema tool: it can leave foreign keys off, and its statements never cascade")
 	cmd.Flags().DurationVar(&patience, "patience", 0, "how long the token's requests may be kept waiting, as suits reports; at most 5m (default 9s)")
 	lifetime = addExpiryFlag(cmd, "the token stops working")
 	return cmd
 }
 
 func (conn *connection) tenantRevoke() *cobra.Command {
-	return conn.command(&cobra.Command{
+	var subject string
+	cmd := conn.command(&cobra.Command{
 		Use:     "revoke TENANT",
-		Short:   "End every token that the tenant has so far",
-		Example: "  paddock tenant revoke acme && paddock tenant token acme",
+		Short:   "End every token that the tenant has so far, or one subject's",
+		Example: "  paddock tenant revoke acme && paddock tenant token acme\n  paddock tenant revoke acme --subject accountant",
 	}, func(cmd *cobra.Command, c *client.Client, args []string) error {
+		if subject != "" {
+			if err := c.RevokeSubject(cmd.Context(), args[0], subject); err != nil {
+				return err
+			}
+			return conn.printDone(cmd, "Revoked any tokens that %s has for the subject %q.", args[0], subject)
+		}
 		if err := c.RevokeTokens(cmd.Context(), args[0]); err != nil {
 			return err
 		}
 		return conn.printDone(cmd, "Revoked the tokens of %[1]s. `paddock tenant token %[1]s` makes a new one.", args[0])
 	})
+	cmd.Flags().StringVar(&subject, "subject", "", "end only the tokens of the subject with this `name`")
+	return cmd
 }
 
 // A limit is one field of api.Limits, with its flag.

@@ -11,6 +11,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/base/readlease"
 	"paddock/internal/base/receipt"
+	"paddock/internal/base/rights"
 	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/trace"
 )
@@ -33,12 +34,12 @@ const (
 	Export                      // the answer is an SQLite file
 	Fork                        // the body is a ForkOrder, and the answer describes the new tenant
 	Restore                     // the body is an api.Point
-	Revoke                      // gives the tenant a new token epoch
+	Revoke                      // gives the tenant a new token epoch; from level 4 the body may be a subject, as JSON, which alone gets one
 	SetLimits                   // the body is an api.Limits
 	Move                        // the body is an api.Move
 	Take                        // makes the worker that gets it the writer: the last step of a move
 	Migrate                     // the body and the answer are package migrate's
-	NewGrant                    // the answer is the Grant of a token made now, as JSON
+	NewGrant                    // the answer is the tenant's Validity, as JSON
 	Checkpoint                  // stores every acknowledged commit; like Show, it opens nothing, and its answer is empty
 	ChangeLimits                // the body has some of the fields of an api.Limits
 	RollBack                    // the body is a transaction's baton, whose signature stands in for a grant; it opens nothing, and its answer is empty
@@ -62,20 +63,13 @@ type Grant struct {
 	ID       lease.TenantID // must be the tenant's
 	Epoch    uint64         // must be the tenant's
 	ReadOnly bool
-	Rebuilds bool   `json:"-"` // the token was made for schema tools
-	Source   Source `json:"-"`
-}
+	Rebuilds bool // the token was made for schema tools
+	Source   Source
 
-// Check says why a tenant's token is no longer valid for the tenant that has its name now. Any administrator's is.
-func (g Grant) Check(id lease.TenantID, epoch uint64) error {
-	switch {
-	case g.Admin:
-	case g.ID != id:
-		return Refuse(api.Unauthorized, "the token is for an earlier tenant of this name, which was deleted; make a new token")
-	case g.Epoch != epoch:
-		return Refuse(api.Unauthorized, "the token was revoked; make a new one")
-	}
-	return nil
+	// These are set only from level 4.
+	Rights  rights.Rights `leveltest:"zero"`
+	Subject string        `leveltest:"zero"` // whom a tenant's token was made for, if it says
+	Issued  uint64        `leveltest:"zero"` // the epoch of the subject's last revocation before it was made
 }
 
 // A Source names what a token depends on, so that the writer can tell whether it has

@@ -54,6 +54,11 @@ func Hash(body []byte) Print {
 	return Print{xxh3.Hash(body), binary.LittleEndian.Uint64(digest[:])}
 }
 
+// Under returns the print of the same body, sent with limited rights. So no request gets an answer that was given under others.
+func (p Print) Under(rights string) Print {
+	return Hash(append(wire.Fixed(wire.Fixed(nil, p.hash), p.digest), rights...))
+}
+
 // TransactionPrint is that of every request whose key stands for a whole interactive transaction. Its BEGIN and
 // its COMMIT both carry the key, and its batons differ from run to run. Stored receipts have it, so it can't change.
 var TransactionPrint = Hash([]byte(`{"keyed_transaction":true,`))

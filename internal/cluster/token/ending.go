@@ -23,6 +23,8 @@ type Ending struct {
 	ID     string `json:"id,omitempty"`
 	Born   uint64 `json:"born,omitempty"`  // the lease that created it
 	Epoch  uint64 `json:"epoch,omitempty"` // the first that wasn't ended
+
+	Subject string `json:"subject,omitempty"` // whose tokens alone were ended. Epoch is then that subject's
 }
 
 // Latest returns up to so many of the endings, in one order whatever the lists' is.
@@ -30,7 +32,7 @@ func Latest(most int, lists ...[]Ending) []Ending {
 	all := slices.Concat(lists...)
 	slices.SortFunc(all, func(a, b Ending) int {
 		return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Number, b.Number), cmp.Compare(a.Next, b.Next),
-			cmp.Compare(a.ID, b.ID), cmp.Compare(a.Epoch, b.Epoch))
+			cmp.Compare(a.ID, b.ID), cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Subject, b.Subject))
 	})
 	all = slices.Compact(all)
 	return all[max(len(all)-most, 0):]

@@ -27,13 +27,15 @@ import (
 	"paddock/internal/base/clusterid"
 	"paddock/internal/base/hint"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
+	"paddock/internal/base/rights"
 	"paddock/internal/base/stack"
 )
 
 const (
 	cacheSize = 1 << 18
 	maxKeys   = 1 << 10
-	maxLength = 1024
+	maxLength = 8 << 10
 )
 
 // Claims are what a valid token allows. Exactly one of Grant.Admin, Monitor and Tenant is set, or else
@@ -58,6 +60,11 @@ type payload struct {
 	Epoch                uint64 `json:"epoch,omitempty"`
 	Changes              bool   `json:"changes,omitempty"`
 	Past                 bool   `json:"past,omitempty"`
+
+	// These come only with an access that begins with [narrow].
+	Holder string   `json:"for,omitempty"` // the grant's subject
+	Issued uint64   `json:"since,omitempty"`
+	Allow  []string `json:"allow,omitempty"`
 }
 
 // The values of payload.Access.
@@ -67,6 +74,9 @@ const (
 	rebuild   = "rebuild" // no flag beside readWrite, which 0.5.0 would ignore
 	monitor   = "monitor"
 	proxy     = "proxy"
+
+	// narrow goes before the access of a token with a subject or a list of rights. So 0.5.0, which would heed neither, refuses it.
+	narrow = "narrow-"
 )
 
 // An Authority issues and checks one cluster's tokens. It is safe for concurrent use.
@@ -129,11 +139,24 @@ func (a *Authority) Issue(key int, c Claims) (string, error) {
 		} else if c.Rebuilds {
 			p.Access = rebuild
 		}
+		if c.Subject != "" || c.Rights != rights.Full {
+			if err := level.Need(level.Fourth.Stamp(), "a token with a subject or with limited rights"); err != nil {
+				return "", err
+			}
+			p.Access, p.Holder, p.Issued, p.Allow = narrow+p.Access, c.Subject, c.Issued, c.Rights.Texts()
+		}
+		if c.Rights == rights.None { // which would be read back as full rights
+			return "", api.Errorf(api.BadRequest, "the token would allow nothing")
+		}
 	}
 	if c.Expires != 0 {
 		p.ExpiresAt = jwt.NewNumericDate(time.Unix(c.Expires, 0))
 	}
-	return p.sign(a.secret, key)
+	text, err := p.sign(a.secret, key)
+	if len(text) > maxLength {
+		return "", api.Errorf(api.BadRequest, "the token would have over %d bytes: name fewer tables", maxLength)
+	}
+	return text, err
 }
 
 // FirstProxy returns a token for a new cluster's proxies, which can be made before the cluster runs. It is like a
@@ -292,6 +315,14 @@ func (a *Authority) signed(name keyName, message, signature string) bool {
 func (p *payload) claims() (c Claims, err error) {
 	if p.ExpiresAt != nil {
 		c.Expires = p.ExpiresAt.Unix()
+	}
+	if access, is := strings.CutPrefix(p.Access, narrow); is {
+		p.Access, c.Subject, c.Issued = access, p.Holder, p.Issued
+	}
+	if len(p.Allow) > 0 {
+		if c.Rights, err = rights.Parse(p.Allow); err != nil {
+			return c, err
+		}
 	}
 	switch {
 	case p.Access == monitor:

@@ -55,7 +55,7 @@ func (c *checkout) read(text []byte) (b baton.Baton, err error) {
 func (c *checkout) endDropped(id uint64) {
 	streams := &c.x.db.streams
 	s := streams.find(id)
-	if s == nil || s.readOnlyToken != c.x.req.ReadOnly {
+	if s == nil || s.access != c.x.req.access() {
 		return
 	}
 	defer c.x.db.Recall()()
@@ -83,9 +83,9 @@ func (c *checkout) resume(b *baton.Baton, requests []sqlcall.Request) (*exchange
 	}
 	if s != nil {
 		switch {
-		case s.readOnlyToken != x.req.ReadOnly:
+		case s.access != x.req.access():
 			s.mu.Unlock()
-			return nil, fmt.Errorf("%w: the stream was opened with a token of other rights", ErrBadRequest)
+			return nil, fmt.Errorf("%w: the stream was opened with a token of other rights, or of another subject", ErrBadRequest)
 		case b.Spoilt:
 			streams.end(s)
 		case b.Lent && s.returnedAt != 0 && b.Seq > s.returnedAt:
@@ -182,7 +182,7 @@ func (c *checkout) resent() (*exchange, error) {
 		return nil, err
 	}
 	defer s.mu.Unlock()
-	if s.readOnlyToken != x.req.ReadOnly {
+	if s.access != x.req.access() {
 		return nil, nil
 	}
 	return c.repeats(s)
@@ -228,7 +228,7 @@ func (c *checkout) needStream(opener []byte) (err error) {
 		if x.req.tape != nil {
 			id = uint64(x.req.tape.name)
 		}
-		x.stream, err = x.db.streams.add(id, x.req.ReadOnly, opener)
+		x.stream, err = x.db.streams.add(id, x.req.access(), opener)
 	}
 	return err
 }

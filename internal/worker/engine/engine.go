@@ -24,6 +24,7 @@ import (
 	"paddock/internal/base/clock"
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/rights"
 	"paddock/internal/base/stock"
 	"paddock/internal/base/threads"
 	"paddock/internal/base/txn"
@@ -71,6 +72,10 @@ type Request struct {
 	Clients    stock.Policy // may be nil
 	Log        Log
 	Horizon    Horizon // without one, every read sees the latest version
+
+	// Rights and Subject are its token's. A stream serves only tokens that have the same as the one that opened it.
+	Rights  rights.Rights
+	Subject string
 
 	// MayBeConcurrent says that the tenant doesn't forbid that to a client that retries.
 	MayBeConcurrent bool

@@ -16,6 +16,7 @@ import (
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/rights"
 	"paddock/internal/base/txn"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/pages"
@@ -253,6 +254,8 @@ type stream struct {
 	stock      bool // it doesn't declare that it never replaces its stream
 	rebuilds   bool
 	operator   bool
+	rights     rights.Rights
+	subject    string
 	concurrent bool   // by the tenant's setting
 	key        string // of the next request only
 	horizon    engine.Horizon
@@ -280,6 +283,7 @@ func (s *stream) try(requests ...object) ([]result, error) {
 	if s.patience != 0 {
 		req.Deadline = time.Now().Add(s.patience)
 	}
+	req.Rights, req.Subject = s.rights, s.subject
 	req.Concurrent, req.Horizon = s.concurrent, s.horizon
 	answer, basis, err := s.tn.Serve(context.Background(), req, nil)
 	if err != nil {

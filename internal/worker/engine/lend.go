@@ -174,7 +174,7 @@ func (r *lentRun) serve(t *tape, body []byte, cursor bool, dst []byte) ([]byte, 
 	r.next++
 	req := &Request{
 		Body: body, Cursor: cursor, Migrated: r.footing.migrated, Rebuilds: r.footing.rebuilds, Operator: r.footing.operator, Noted: r.footing.noted,
-		Clients: r.footing.clients, Log: noLog{}, tape: t, limits: &r.limits,
+		Rights: r.footing.access.rights, Subject: r.footing.access.subject, Clients: r.footing.clients, Log: noLog{}, tape: t, limits: &r.limits,
 	}
 	ctx := pages.WithWait(r.ctx, func(waiting bool) {
 		if waiting {

@@ -91,7 +91,7 @@ func (x *executor) rehearse(requests []sqlcall.Request) {
 	}
 	on := sqlite.Binding{
 		Ctx: ctx, Owner: d.serial, Pages: &h.pages, Draft: &h.pages, Version: sqlite.Version{Database: d.serial, TXID: snapshot.TXID()},
-		Limits: &limits, TempBytes: &d.tempBytes, Session: &h.session, Watcher: h, Chance: &h.chance,
+		Limits: &limits, TempBytes: &d.tempBytes, Session: &h.session, Watcher: h, Chance: &h.chance, Rights: x.req.Rights,
 	}
 	schema, err := d.schemaOf(on, &x.probe)
 	if err == nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"paddock/internal/base/rights"
 	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/base/txn"
@@ -45,6 +46,9 @@ func (x *executor) statement(step *sqlcall.Step, rows sqlite.Rows) (effect sqlca
 	}
 	if err := x.policy.refuse(kind, step); err != nil {
 		return effect, err
+	}
+	if kind == sqltext.Define && x.req.Rights != rights.Full { // before any of our own SQL runs for it
+		return effect, sqlite.ErrNoSchemaRight
 	}
 	x.exposed = x.exposed || kind.Writes() && !x.state.Inside()
 	if err := x.followDump(kind, step.SQL.Text); err != nil {

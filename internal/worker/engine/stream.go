@@ -17,13 +17,13 @@ const maxReplayBytes = 1 << 20
 
 // A stream holds a session between two requests, with what Hrana adds to that.
 type stream struct {
-	id            uint64
-	opener        []byte // the key of the request that opened it, if that can write
-	readOnlyToken bool
-	timer         *time.Timer
-	status                    // guarded by its table's mutex too
-	cancelled     atomic.Bool // an operator has ended its transaction, which is yet to be rolled back
-	surplus       atomic.Bool // it is one repeat too many
+	id        uint64
+	opener    []byte // the key of the request that opened it, if that can write
+	access    access
+	timer     *time.Timer
+	status                // guarded by its table's mutex too
+	cancelled atomic.Bool // an operator has ended its transaction, which is yet to be rolled back
+	surplus   atomic.Bool // it is one repeat too many
 
 	sending atomic.Bool // its request is a cursor that has begun to leave, and so commits nothing
 

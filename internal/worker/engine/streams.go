@@ -67,14 +67,14 @@ func (t *streamTable) room() error {
 }
 
 // add returns a new stream, which is locked. It has the given id, unless that is 0.
-func (t *streamTable) add(id uint64, readOnlyToken bool, opener []byte) (*stream, error) {
+func (t *streamTable) add(id uint64, by access, opener []byte) (*stream, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if err := t.room(); err != nil {
 		return nil, err
 	}
 	id = cmp.Or(id, t.idPrefix>>ownIDBits<<ownIDBits|rand.Uint64N(1<<ownIDBits)|1)
-	s := &stream{id: id, opener: bytes.Clone(opener), readOnlyToken: readOnlyToken, mu: make(latch, 1)}
+	s := &stream{id: id, opener: bytes.Clone(opener), access: by, mu: make(latch, 1)}
 	s.mu.Lock()
 	s.timer = time.AfterFunc(streamIdle, func() { t.check(s) })
 	if t.held == nil {

@@ -8,6 +8,7 @@ import (
 
 	"paddock/internal/base/fault"
 	"paddock/internal/base/loan"
+	"paddock/internal/base/rights"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/base/stock"
 	"paddock/internal/base/txn"
@@ -39,10 +40,11 @@ type terms struct {
 	limits                       Limits
 	migrated, rebuilds, operator bool
 	noted                        txn.Switch
+	access                       access
 }
 
 func (c *scope) terms() terms {
-	return terms{*c.limits, c.req.Migrated, c.req.Rebuilds, c.req.Operator, c.req.Noted}
+	return terms{*c.limits, c.req.Migrated, c.req.Rebuilds, c.req.Operator, c.req.Noted, c.req.access()}
 }
 
 // A footing is what the writer tells the borrower, so that both run alike.
@@ -60,6 +62,7 @@ type footing struct {
 func (f *footing) append(b []byte) []byte {
 	b, _ = binary.Append(b, binary.LittleEndian, &f.limits) // all its fields have fixed sizes
 	b = wire.Bool(wire.Bool(wire.Bool(wire.Int(b, f.now.UnixNano()), f.migrated), f.rebuilds), f.operator)
+	b = wire.Bytes(wire.Bytes(b, f.access.rights), f.access.subject) // no read-only token's transaction is lent
 	return append(wire.Fixed(append(b, byte(f.noted)), f.defined), f.seed[:]...)
 }
 
@@ -70,6 +73,7 @@ func readFooting(b []byte) (f footing, _ error) {
 	}
 	r := wire.NewReader(b[n:])
 	f.now, f.migrated, f.rebuilds, f.operator = time.Unix(0, r.Int()), r.Bool(), r.Bool(), r.Bool()
+	f.access = access{rights: rights.Rights(r.Text()), subject: r.Text()}
 	f.noted, f.defined = txn.Switch(r.Byte()), r.Fixed()
 	copy(f.seed[:], r.Take(len(f.seed)))
 	return f, r.Close()

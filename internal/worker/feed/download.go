@@ -131,7 +131,7 @@ func (d *Download) tail(after lease.TXID) (*commits.Tail, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tail, d.grant.Check(tail.Head.Tenant, tail.Epoch)
+	return tail, d.grant.Check(tail.Validity(tail.Head.Tenant))
 }
 
 // follow gives the download a parked follower that fits, or else a new one, and a turn at the gate.

@@ -102,7 +102,7 @@ func (s *rowStream) open(ctx context.Context, after string) error {
 	if err != nil {
 		return err
 	}
-	if err := s.grant.Check(tail.Head.Tenant, tail.Epoch); err != nil {
+	if err := s.grant.Check(tail.Validity(tail.Head.Tenant)); err != nil {
 		return err
 	}
 	if s.follower = s.feeds.unpark(tail, func(w *follower) bool { return w.differ != nil && w.reader.Position() == at }); s.follower != nil {

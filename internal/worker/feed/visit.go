@@ -47,5 +47,5 @@ func (v *visit) authorize() error {
 			return err
 		}
 	}
-	return v.grant.Check(v.reader.Position().ID, v.reader.Tail().Epoch)
+	return v.grant.Check(v.reader.Tail().Validity(v.reader.Position().ID))
 }

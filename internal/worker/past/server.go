@@ -142,7 +142,7 @@ func (r *read) authorize(ctx context.Context) (lease.Head, error) {
 		return head, noTenant(r.name)
 	}
 	stored, err := settings.Read(head.Settings)
-	return head, cmp.Or(err, r.grant.Check(head.Tenant, stored.Epoch))
+	return head, cmp.Or(err, r.grant.Check(stored.Validity(head.Tenant)))
 }
 
 // view returns the open moment of a name, which the caller must leave.
@@ -214,7 +214,7 @@ func (r *read) run(caller context.Context, v *view) (last []byte, _ error) {
 	err := runUnrepaired(ctx, r.Converter, v.sql, func() (err error) {
 		req := &engine.Request{
 			Body: body, Cursor: flush != nil, Flush: flush, Keep: keep, ReadOnly: true, Operator: r.grant.Source.Kind == call.AdminToken,
-			Clients: r.Clients, Deadline: deadline, Client: client, Log: r,
+			Rights: r.grant.Rights, Subject: r.grant.Subject, Clients: r.Clients, Deadline: deadline, Client: client, Log: r,
 		}
 		r.sql = req
 		last, _, err = v.sql.Serve(pages.WithWait(ctx, func(bool) { req.Stalled() }), req, room)

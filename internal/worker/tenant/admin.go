@@ -185,7 +185,7 @@ func described(tenant api.Tenant, head lease.Head, err error) (call.Answer, erro
 
 // grant says what a token must carry that is made now.
 func (a *attempt) grant() (call.Answer, error) {
-	body, err := json.Marshal(call.Grant{ID: a.t.id, Epoch: a.t.settings.Load().Epoch})
+	body, err := json.Marshal(a.t.settings.Load().Validity(a.t.id))
 	return call.Answer{Route: a.t.tenure.Route(), Body: body}, err
 }
 

@@ -32,7 +32,7 @@ func (a *attempt) authorize() error {
 	case !a.Op.SQL():
 		return call.Refuse(api.Forbidden, "this call needs the admin token")
 	}
-	return a.Grant.Check(a.t.id, a.t.settings.Load().Epoch)
+	return a.Grant.Check(a.t.settings.Load().Validity(a.t.id))
 }
 
 // checkSource refuses a named token, an admin token or a key that has ended since a worker took the request.

@@ -10,10 +10,10 @@ func TestATenantThatHasGoneBackPassesTheEpochsOfRapidRevocations(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var lost, copied Settings
 		for range 100 {
-			newEpoch(&lost)
+			endTokens(&lost, "")
 			time.Sleep(time.Millisecond)
 		}
-		if newEpoch(&copied); copied.Epoch <= lost.Epoch {
+		if endTokens(&copied, ""); copied.Epoch <= lost.Epoch {
 			t.Errorf("%d follows %d", copied.Epoch, lost.Epoch)
 		}
 	})
@@ -23,7 +23,7 @@ func TestANewEpochIsAboveAllEarlierOnes(t *testing.T) {
 	for _, s := range []Settings{{}, {Epoch: UnorderedEpochs}, {Epoch: 1 << 60}} {
 		for range 100 {
 			before := s.Epoch
-			if newEpoch(&s); s.Epoch <= max(before, UnorderedEpochs) {
+			if endTokens(&s, ""); s.Epoch <= max(before, UnorderedEpochs) {
 				t.Fatalf("%d follows %d", s.Epoch, before)
 			}
 		}

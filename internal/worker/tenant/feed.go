@@ -91,7 +91,7 @@ func (h *Host) migrationDue(name string, s *Settings) bool {
 
 func (h *Host) facts(s *Settings) commits.Facts {
 	limits := s.EngineLimits(h.group(s.Group).plan.Load().Limits).WithDefaults()
-	return commits.Facts{Epoch: s.Epoch, ResultBytes: limits.ResultBytes, Restores: s.Migration.Restores()}
+	return commits.Facts{Epoch: s.Epoch, Revoked: s.Revoked, ResultBytes: limits.ResultBytes, Restores: s.Migration.Restores()}
 }
 
 // AwaitRecord waits until the log of a tenant that is written here goes beyond a txid. That doesn't keep it from sleeping or moving.

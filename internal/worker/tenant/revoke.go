@@ -20,26 +20,45 @@ var errLaterCheckpoint = errors.New("the tenant's files are damaged, and its las
 // UnorderedEpochs is the highest that earlier releases draw. Those above it only rise.
 const UnorderedEpochs = 1 << 52
 
-// newEpoch goes by the time, or by chance if the clock is behind, so that a tenant that has gone back passes the epochs that it had, and meets none.
-func newEpoch(s *Settings) {
-	if now := UnorderedEpochs + uint64(max(time.Now().UnixMicro(), 1)); now > s.Epoch {
-		s.Epoch = now
+// epochAfter goes by the time, or by chance if the clock is behind, so that a tenant that has gone back passes the epochs that it had, and meets none.
+func epochAfter(last uint64) uint64 {
+	if now := UnorderedEpochs + uint64(max(time.Now().UnixMicro(), 1)); now > last {
+		return now
+	}
+	return last + 1 + rand.Uint64N(1<<20)
+}
+
+// endTokens ends a subject's, or with none all.
+func endTokens(s *Settings, subject string) {
+	epoch := epochAfter(max(s.Epoch, s.Revoked.Latest()))
+	if subject == "" {
+		s.Epoch, s.Revoked = epoch, ""
 	} else {
-		s.Epoch += 1 + rand.Uint64N(1<<20)
+		s.Revoked = s.Revoked.With(subject, epoch)
 	}
 }
 
 // revoke ends the tenant's tokens, even if its files are damaged: they may be put back.
 func revoke(ctx context.Context, a *attempt) (call.Answer, error) {
+	if len(a.Body) == 0 {
+		return revokeOf(ctx, a, "")
+	}
+	return withBody(revokeOf)(ctx, a)
+}
+
+func revokeOf(ctx context.Context, a *attempt, subject string) (call.Answer, error) {
 	if a.d != nil {
-		if answer, err := a.reconfigure(ctx, newEpoch); !damaged(err) {
+		if err := a.t.settings.Load().Revoked.CheckRoom(subject); err != nil {
+			return call.Answer{}, err
+		}
+		if answer, err := a.reconfigure(ctx, func(s *Settings) { endTokens(s, subject) }); !damaged(err) {
 			return answer, err
 		}
 	}
 	if err := a.t.tenure.AwaitClaim(ctx); err != nil {
 		return call.Answer{}, err
 	}
-	if err := a.t.do(ctx, lifecycle.Republish, func() error { return a.t.revokeAsStored(ctx) }); err != nil {
+	if err := a.t.do(ctx, lifecycle.Republish, func() error { return a.t.revokeAsStored(ctx, subject) }); err != nil {
 		return call.Answer{}, err
 	}
 	return a.host.describe(a.t.name, a.t.tenure.Head())
@@ -47,7 +66,7 @@ func revoke(ctx context.Context, a *attempt) (call.Answer, error) {
 
 // revokeAsStored reads no file, and so has no receipt: another attempt revokes again. It publishes the same
 // content with a new epoch, and logs that only if the log would undo it. So a tenant whose head has every commit stays one.
-func (t *tenant) revokeAsStored(ctx context.Context) error {
+func (t *tenant) revokeAsStored(ctx context.Context, subject string) error {
 	content := t.tenure.Head().Content
 	if d := t.data.Load(); d != nil && d.state.Checkpointed() > content.TXID {
 		return errLaterCheckpoint
@@ -56,8 +75,18 @@ func (t *tenant) revokeAsStored(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	newEpoch(&stored)
-	if err := t.logEpoch(content.TXID, stored.Epoch); err != nil {
+	logged, err := t.lastSettings(content.TXID)
+	if err != nil {
+		return err
+	}
+	if logged != nil { // which may have revocations that the head lacks
+		stored.Epoch, stored.Revoked = logged.Epoch, logged.Revoked
+	}
+	if err := stored.Revoked.CheckRoom(subject); err != nil {
+		return err
+	}
+	endTokens(&stored, subject)
+	if err := t.logEpochs(logged, &stored); err != nil {
 		return err
 	}
 	if err := t.tenure.Await(ctx, t.tenure.Last(), false); err != nil {
@@ -67,22 +96,29 @@ func (t *tenant) revokeAsStored(ctx context.Context) error {
 	return t.tenure.Publish(ctx, content)
 }
 
-// logEpoch replaces the epoch of the settings that are in force, or of the last in the log after the head's txid.
-func (t *tenant) logEpoch(after lease.TXID, epoch uint64) error {
-	if d := t.data.Load(); d != nil {
-		return d.appendSettings(receipt.Receipt{}, func(s *Settings) { s.Epoch = epoch })
+// lastSettings returns those that are in force, or else the last in the log after the head's txid, or else nil.
+func (t *tenant) lastSettings(after lease.TXID) (logged *Settings, err error) {
+	if t.data.Load() != nil {
+		return t.settings.Load(), nil
 	}
-	var logged *Settings
-	last := t.tenure.Last()
-	err := t.log().Outlines(after, last, func(_ lease.TXID, r record.Record) error {
+	err = t.log().Outlines(after, t.tenure.Last(), func(_ lease.TXID, r record.Record) error {
 		if r.Settings != nil {
 			logged = r.Settings
 		}
 		return nil
 	})
-	if err != nil || logged == nil {
-		return err
+	return logged, err
+}
+
+// logEpochs gives those settings, if there are any, the revocations of others.
+func (t *tenant) logEpochs(last, of *Settings) error {
+	change := func(s *Settings) { s.Epoch, s.Revoked = of.Epoch, of.Revoked }
+	if d := t.data.Load(); d != nil {
+		return d.appendSettings(receipt.Receipt{}, change)
 	}
-	logged.Epoch = epoch
-	return t.tenure.Append(last+1, record.Encode(record.Record{Settings: logged}, nil))
+	if last == nil {
+		return nil
+	}
+	change(last)
+	return t.tenure.Append(t.tenure.Last()+1, record.Encode(record.Record{Settings: last}, nil))
 }

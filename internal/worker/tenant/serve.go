@@ -13,6 +13,7 @@ import (
 	"paddock/internal/base/loan"
 	"paddock/internal/base/loop"
 	"paddock/internal/base/receipt"
+	"paddock/internal/base/rights"
 	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/stack"
 	"paddock/internal/worker/admit"
@@ -96,6 +97,9 @@ func (a *attempt) serve() {
 		a.hash = receipt.TransactionPrint
 	default:
 		a.hash = receipt.Hash(a.Body)
+	}
+	if a.Key.Class != receipt.Made && a.Grant.Rights != rights.Full {
+		a.hash = a.hash.Under(string(a.Grant.Rights))
 	}
 	a.leave(a.runRepaired(a.caller))
 }

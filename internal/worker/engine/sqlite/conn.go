@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/rights"
 	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/sqlite/core"
@@ -60,6 +61,7 @@ type Binding struct {
 	Defines     bool   // the request may change the schema, after which the connection is closed
 	Stays       bool   // the request may leave a transaction open, which keeps the connection
 	GuardsFixes bool   // see [FixTables]
+	Rights      rights.Rights
 	Pages       Pages
 	Draft       Draft // nil if the connection may not write
 	Version     Version

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"regexp"
 
+	"paddock/internal/base/rights"
 	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/sqlite/core"
@@ -19,7 +20,7 @@ var (
 
 // runDumped carries out a statement that the sandbox refused with err, if it is one of a dump's.
 func (c *Conn) runDumped(sql []byte, rows Rows, err error) error {
-	if c.broken {
+	if c.broken || c.on.Rights != rights.Full {
 		return err
 	}
 	if match := dumpedVirtualTable.FindSubmatch(sql); match != nil {

@@ -85,6 +85,9 @@ func (c *Conn) execute(step *sqlcall.Step, rows Rows) (sqlcall.Effect, error) {
 	if err != nil {
 		return sqlcall.Effect{}, c.runDumped(step.SQL.Text, rows, c.explainMismatch(err))
 	}
+	if err := c.admitUses(s); err != nil {
+		return sqlcall.Effect{}, err
+	}
 	if s.pragma.name != "" {
 		if err := c.setSwitch(s.pragma); err != nil {
 			return sqlcall.Effect{}, err
@@ -216,6 +219,9 @@ func (c *Conn) Describe(sql []byte, answer Description) error {
 			c.stmts.clear()
 		}
 		s, err := c.prepare(sql)
+		if err == nil {
+			err = c.admitUses(s)
+		}
 		if err == nil && s.pragma.name != "" {
 			if query := c.pragmaQuery(s.pragma); query != "" {
 				c.finish()

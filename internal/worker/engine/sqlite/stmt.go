@@ -41,6 +41,7 @@ type facts struct {
 	vacuums      bool
 	lacksIndex   bool // it was planned without one that is in doubt
 	fixes        fixUse
+	uses         []use
 	rereads      bool // it compiles the schema's SQL as if that were its own
 	selects      Selection
 	checks       bool             // the database's integrity, perhaps through a view or a trigger

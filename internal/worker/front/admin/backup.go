@@ -214,7 +214,7 @@ func (t *Tenants) afterAsking(ctx context.Context, name string, op call.Op, wait
 		}
 		// If no member has a replica, only a request starts a takeover (L4). This one leaves a cold tenant cold.
 		opening, cancel := context.WithDeadline(ctx, giveUp)
-		_, _ = t.grant(opening, name) // the next round finds out how it went
+		_, _ = t.validity(opening, name) // the next round finds out how it went
 		cancel()
 	}
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/base/parallel"
 	"paddock/internal/cluster/token"
 	"paddock/internal/worker/tenant"
@@ -15,27 +17,42 @@ import (
 )
 
 // Revoke ends all the tokens that the tenant has so far.
-func (t *Tenants) Revoke(ctx context.Context, name string) error {
+func (t *Tenants) Revoke(ctx context.Context, name string) error { return t.revoke(ctx, name, "") }
+
+// RevokeSubject ends those of one subject.
+func (t *Tenants) RevokeSubject(ctx context.Context, name, subject string) error {
+	if err := cmp.Or(api.CheckSubject("a subject", subject), level.Need(level.Fourth.Stamp(), "revoking a subject's tokens")); err != nil {
+		return err
+	}
+	return t.revoke(ctx, name, subject)
+}
+
+func (t *Tenants) revoke(ctx context.Context, name, subject string) error {
+	var body any // with none, as release 0.5.0 sends it
+	if subject != "" {
+		body = subject
+	}
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
-	if _, err := t.change(ctx, began, name, call.Revoke, nil); err != nil {
+	if _, err := t.change(ctx, began, name, call.Revoke, body); err != nil {
 		return err
 	}
 	after, err := t.state(ctx, name)
 	if err != nil {
 		return api.Errorf(api.OutcomeUnknown, "the tokens are revoked, but only storage knows that, so try again: %v", err)
 	}
-	if ending, known := endingOf(name, after.Head, t.Fleet.Tokens.Clock.Now().UnixMilli()); known && ending.Epoch > tenant.UnorderedEpochs {
+	if ending, known := endingOf(name, subject, after.Head, t.Fleet.Tokens.Clock.Now().UnixMilli()); known && ending.Epoch > tenant.UnorderedEpochs {
 		t.Fleet.Node.SpreadEndings(ctx, ending)
 	}
 	return nil
 }
 
-// endingOf describes the end of all tokens from before those that a head has in force.
-func endingOf(name string, head lease.Head, at int64) (_ token.Ending, known bool) {
+// endingOf describes the end of all tokens, or all of a subject's, from before those that a head has in force.
+func endingOf(name, subject string, head lease.Head, at int64) (_ token.Ending, known bool) {
 	settings, err := settings.Read(head.Settings)
-	return token.Ending{At: at, Tenant: name, ID: head.Tenant.String(), Born: uint64(head.Born), Epoch: settings.Epoch}, err == nil && head.Exists()
+	epoch := settings.Validity(head.Tenant).Floor(subject)
+	return token.Ending{At: at, Tenant: name, ID: head.Tenant.String(), Born: uint64(head.Born), Epoch: epoch, Subject: subject}, err == nil && head.Exists()
 }
 
 // AcceptLoss is [Fleet.AcceptLoss]. If storage may have gone back, it then repeats the revocations that tenants have lost.
@@ -58,11 +75,11 @@ func (t *Tenants) AcceptLoss(ctx context.Context, _ string, which api.AcceptLoss
 
 func (t *Tenants) revokeAgain(ctx context.Context, ending token.Ending) error {
 	state, err := t.state(ctx, ending.Tenant)
-	if stored, known := endingOf(ending.Tenant, state.Head, 0); err != nil || !known || !ending.Follows(stored) {
+	if stored, known := endingOf(ending.Tenant, ending.Subject, state.Head, 0); err != nil || !known || !ending.Follows(stored) {
 		return err
 	}
-	if now, err := t.grant(ctx, ending.Tenant); err == nil && now.Epoch >= ending.Epoch { // its log has kept the revocation
+	if now, err := t.validity(ctx, ending.Tenant); err == nil && now.Floor(ending.Subject) >= ending.Epoch { // its log has kept the revocation
 		return nil
 	}
-	return t.Revoke(ctx, ending.Tenant)
+	return t.revoke(ctx, ending.Tenant, ending.Subject)
 }

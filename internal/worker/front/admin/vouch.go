@@ -19,19 +19,19 @@ func (t *Tenants) CheckGrant(ctx context.Context, name string, g call.Grant) err
 	defer cancel()
 	head, err := t.head(ctx, name)
 	if err == nil && head.Cold() { // only a refusal needs a settled head
-		if settings, err := settings.Read(head.Settings); err != nil || g.Check(head.Tenant, settings.Epoch) == nil {
+		if settings, err := settings.Read(head.Settings); err != nil || g.Check(settings.Validity(head.Tenant)) == nil {
 			return nil
 		}
 	}
-	var now call.Grant
+	var now call.Validity
 	if err == nil && !head.Cold() && head.Tenant == g.ID {
-		now, err = t.writersGrant(ctx, name, head)
+		now, err = t.writersValidity(ctx, name, head)
 	} else {
-		now, err = t.grant(ctx, name)
+		now, err = t.validity(ctx, name)
 	}
 	switch {
 	case err == nil:
-		return g.Check(now.ID, now.Epoch)
+		return g.Check(now)
 	case call.AsRefusal(err).Code == api.TenantNotFound:
 		return err
 	}

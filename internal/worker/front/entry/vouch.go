@@ -20,10 +20,13 @@ const (
 	fewUploads = 16
 )
 
-// holders are all who have a tenant's tokens from between two revocations.
+// holders are all who have a tenant's tokens, or one subject's, from between two revocations.
 type holders struct {
 	id    lease.TenantID
 	epoch uint64
+
+	subject string
+	issued  uint64
 }
 
 // vouch asks the tenant, if the token is a tenant's.
@@ -74,7 +77,7 @@ func (u *guardedUpload) check() error {
 	if u.read <= admit.FreeBody || r.file == nil && !u.crowded && time.Since(u.began) < vouchedFor {
 		return nil
 	}
-	who := holders{r.Grant.ID, r.Grant.Epoch}
+	who := holders{r.Grant.ID, r.Grant.Epoch, r.Grant.Subject, r.Grant.Issued}
 	if at, ok := r.entry.vouched.Get(who); ok && time.Since(at) < vouchedFor {
 		return nil
 	}

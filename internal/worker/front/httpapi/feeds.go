@@ -12,6 +12,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/httpconn"
+	"paddock/internal/base/rights"
 	"paddock/internal/cluster/token"
 	"paddock/internal/worker/feed"
 )
@@ -71,6 +72,8 @@ func permit(claims token.Claims, scope api.Scope, r *http.Request) error {
 		return token.ErrNeeds(scope)
 	case claims.Tenant != cmp.Or(subject(r), claims.Tenant):
 		return api.Errorf(api.Forbidden, "the token is for another tenant")
+	case !claims.Rights.ReadsAll():
+		return api.Errorf(api.Forbidden, "a feed or a replica has every table, so it needs a token with the right %s:read", rights.AnyTable)
 	case !claims.Changes && !showsOnlyThePresent(r):
 		return errNeedsChanges(claims.Tenant)
 	}

@@ -55,7 +55,7 @@ func (s *Server) routes() {
 	s.adminReading("POST /v1/tenants/{name}/undelete", withBody(http.StatusCreated, s.Tenants.Undelete))
 	s.admin("GET /v1/deleted", s.listDeleted, "after")
 	s.adminReading("POST /v1/tenants/{name}/tokens", withBody(http.StatusOK, s.Tenants.CreateToken))
-	s.admin("DELETE /v1/tenants/{name}/tokens", done(s.Tenants.Revoke))
+	s.admin("DELETE /v1/tenants/{name}/tokens", s.revokeTokens, "subject")
 	s.adminReading("PUT /v1/tenants/{name}/limits", withBody(http.StatusOK, s.Tenants.SetLimits))
 	s.adminReading("PATCH /v1/tenants/{name}/limits", withBody(http.StatusOK, s.Tenants.ChangeLimits))
 	s.adminReading("POST /v1/tenants/{name}/move", withBody(http.StatusOK, s.Tenants.Move))
@@ -132,6 +132,14 @@ func (s *Server) listTenants(w *exchange, r *http.Request) error {
 	only := api.TenantFilter{Group: r.FormValue("group"), Prefix: r.FormValue("prefix"), After: r.FormValue("after")}
 	list, err := s.Tenants.List(r.Context(), only, limit)
 	return w.reply(http.StatusOK, list, err)
+}
+
+// revokeTokens refuses an empty subject, as from a script's unset variable.
+func (s *Server) revokeTokens(w *exchange, r *http.Request) error {
+	if query := r.URL.Query(); query.Has("subject") {
+		return w.reply(http.StatusNoContent, nil, s.Tenants.RevokeSubject(r.Context(), subject(r), query.Get("subject")))
+	}
+	return done(s.Tenants.Revoke)(w, r)
 }
 
 func (s *Server) listDeleted(w *exchange, r *http.Request) error {

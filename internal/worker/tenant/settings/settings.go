@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"paddock/api"
+	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/level"
 	"paddock/internal/base/receipt"
@@ -17,11 +18,13 @@ import (
 // Versions 1 and 2 of the settings have earlier forms of the progress, and 1 lacks Limits.Concurrent and the usage. Those before 4 lack the notes,
 // those before 5 the membership and the expiry, and those before 6 Limits.NotConcurrent.
 // Version 7 has the form of 6, and stands for Limits.QuotedStrings, which only the fourth level can set.
-const format, quotingFormat = 6, 7
+// From that level too, withRevoked and the revoked subjects may come before the version.
+const format, quotingFormat, withRevoked = 6, 7, 8
 
 // Settings are what a tenant's head holds beside its data. No bytes stand for the zero value.
 type Settings struct {
-	Epoch     uint64 // tokens of any other epoch are revoked
+	Epoch     uint64       // tokens of any other epoch are revoked
+	Revoked   call.Revoked `leveltest:"zero"`
 	Limits    api.Limits
 	Migration migrate.Progress
 	Notes     txn.Notes
@@ -55,7 +58,15 @@ func (s Settings) Encode() []byte {
 	b = AppendUsage(wire.Bool(append(s.Migration.Append(b), s.By[:]...), s.Limits.Concurrent), s.Usage)
 	b = wire.Bytes(b, string(s.Notes))
 	b = wire.Int(wire.Bool(wire.Bytes(b, s.Group), s.Branch), s.Expires)
-	return wire.Bool(b, s.Limits.NotConcurrent)
+	if b = wire.Bool(b, s.Limits.NotConcurrent); s.Revoked != "" {
+		b = append(wire.Bytes([]byte{withRevoked}, s.Revoked), b...)
+	}
+	return b
+}
+
+// Validity returns what the tokens of the tenant with these settings are judged by.
+func (s *Settings) Validity(id lease.TenantID) call.Validity {
+	return call.Validity{ID: id, Epoch: s.Epoch, Revoked: s.Revoked}
 }
 
 // First returns the settings of a new tenant's head.
@@ -69,6 +80,9 @@ func Read(b []byte) (s Settings, err error) {
 		return s, nil
 	}
 	r := wire.NewReader(b)
+	if r.Skip([]byte{withRevoked}) {
+		return readRevoked(r)
+	}
 	readProgress, first := migrate.ReadProgress, r.Skip([]byte{1})
 	switch {
 	case first:
@@ -100,6 +114,21 @@ func Read(b []byte) (s Settings, err error) {
 		s.Limits.NotConcurrent = r.Bool()
 	}
 	if err = r.Close(); err == nil && s.Limits.QuotedStrings { // only now, since b may be a hash: see deleted.Emptied
+		level.Saw(level.Fourth)
+	}
+	return s, err
+}
+
+func readRevoked(r *wire.Reader) (Settings, error) {
+	revoked, rest := call.Revoked(r.Text()), r.Rest()
+	if !revoked.Whole() || len(rest) == 0 {
+		r.Fail(wire.ErrMalformed)
+	}
+	if err := r.Close(); err != nil {
+		return Settings{}, err
+	}
+	s, err := Read(rest)
+	if s.Revoked = revoked; err == nil {
 		level.Saw(level.Fourth)
 	}
 	return s, err

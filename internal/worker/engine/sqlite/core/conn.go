@@ -27,6 +27,9 @@ type Host interface {
 	// Authorize is asked about each part of each statement that SQLite prepares. The strings are valid
 	// during the call.
 	Authorize(action Action, name, arg, database string) Verdict
+	// Use is asked first about the parts that the statement's own text causes, through views too, and also about [ReadTable]
+	// and the actions after it. It isn't asked about those of triggers, foreign keys or virtual tables' own statements.
+	Use(action Action, name, arg string) bool
 	// Selects hears that a statement which is being prepared has a SELECT from a table, or searches a virtual one,
 	// perhaps in a view or a trigger. What virtual tables run for themselves doesn't count.
 	// A table is opaque if an [Order] can't follow how its rows depend on rowids.
@@ -134,13 +137,21 @@ func (m *machine) progress(int32) int32 {
 }
 
 func (m *machine) authorize(_, action, name, arg, database, _ int32) int32 {
-	return int32(m.host.Authorize(Action(action), m.peekString(name), m.peekString(arg), m.peekString(database)))
+	what, first, second := Action(action), m.peekString(name), m.peekString(arg)
+	switch {
+	case m.isSenders(what) && !m.host.Use(what, first, second):
+		return int32(Deny)
+	case what >= ReadTable:
+		return int32(Allow)
+	}
+	return int32(m.host.Authorize(what, first, second, m.peekString(database)))
 }
 
 // selectFrom finds a table that a SELECT names.
 func (m *machine) selectFrom(parse, flags, source int32) int32 {
 	table := m._sqlite3LocateTableItem(parse, flags, source)
 	m.selects(table)
+	m.reads(parse, table)
 	return table
 }
 

@@ -80,6 +80,12 @@ var hooks = map[string]string{
 	"_computeYMD":                     "computeDay",
 	"_re_append":                      "appendToPattern",
 
+	"_sqlite3AuthRead":                 "authorizeColumn",
+	"_getRowTrigger":                   "compileTrigger",
+	"_sqlite3FkCheck":                  "checkKeys",
+	"_sqlite3GenerateConstraintChecks": "checkConstraints",
+	"_sqlite3VtabMakeWritable":         "writeVirtualTable",
+
 	"_findOrCreateAggInfoColumn":        "addInput",
 	"_whereIsCoveringIndexWalkCallback": "checkCovered",
 }

@@ -1,0 +1,84 @@
+package core
+
+// SQLite's authorizer doesn't hear of all that a statement does with a table. It misses the columns of USING and NATURAL, the rows
+// that REPLACE deletes, and what a virtual table makes of a write. Nor can it tell a statement's own parts from those that the
+// schema adds. This file fills those gaps where the compiler has the table in hand, and tells [Host.Use].
+
+// What a statement does with a table, beside SQLite's own actions.
+const (
+	ReadTable      Action = 100 + iota // any of its rows or columns. A view has none, and reads its tables
+	ReadFunction                       // a table that no schema defines, such as json_each
+	Replace                            // it may delete the rows that a new one conflicts with
+	WriteVirtually                     // an INSERT may also be a command that deletes
+)
+
+// ownership follows whose part of a statement is being compiled.
+type ownership struct {
+	depth int // in triggers and foreign keys, which are the schema's
+	// replacing says that the statement's OR REPLACE holds in its triggers too, whatever those say.
+	replacing bool
+}
+
+// askUse puts an action before the authorizer, so that a refusal ends the compilation as any other does.
+func (m *machine) askUse(parse int32, action Action, table int32) {
+	m._sqlite3AuthCheck(parse, int32(action), m.get32(table+tableName), 0, 0)
+}
+
+// isSenders says whether an action is one that the statement's text has asked for.
+func (m *machine) isSenders(action Action) bool {
+	return action == Pragma || m.nested == 0 && (m.owner.depth == 0 || action == Replace && m.owner.replacing)
+}
+
+// reads hears of a table that a SELECT names, or that has a column in an expression. It may be 0.
+func (m *machine) reads(parse, table int32) {
+	switch {
+	case table == 0:
+	case m.get32(table+tableFlags)&eponymous != 0:
+		m.askUse(parse, ReadFunction, table)
+	case m.memory[uint32(table+tableKind)] == ordinaryTable, m.memory[uint32(table+tableKind)] == virtualTable:
+		m.askUse(parse, ReadTable, table)
+	}
+}
+
+// authorizeColumn is needed for the table of an UPDATE, a DELETE or an upsert, which no SELECT names. A subquery's has no schema.
+func (m *machine) authorizeColumn(parse, expr, schema, sources int32) {
+	if op := m.memory[uint32(expr)]; schema != 0 && op == columnExpr {
+		m.reads(parse, m.get32(expr+exprTable))
+	}
+	m._sqlite3AuthRead(parse, expr, schema, sources)
+}
+
+// compileTrigger also compiles the ON DELETE and ON UPDATE of foreign keys.
+func (m *machine) compileTrigger(parse, trigger, table, onConflict int32) int32 {
+	outer := m.owner
+	m.owner = ownership{outer.depth + 1, onConflict == replaces && (outer.depth == 0 || outer.replacing)}
+	program := m._getRowTrigger(parse, trigger, table, onConflict)
+	m.owner = outer
+	return program
+}
+
+func (m *machine) checkKeys(parse, table, oldRow, newRow, changed, changesRowID int32) {
+	m.owner.depth++
+	m._sqlite3FkCheck(parse, table, oldRow, newRow, changed, changesRowID)
+	m.owner.depth--
+}
+
+// checkConstraints compiles those of a new or changed row.
+func (m *machine) checkConstraints(parse, table, entries, rows, indexes, newRow, oldRow, changesKey, onConflict, ignore, mayReplace, changed, upsert int32) {
+	const asDeclared = 11 // OE_Default
+	m.set32(mayReplace, 0)
+	m._sqlite3GenerateConstraintChecks(parse, table, entries, rows, indexes, newRow, oldRow, changesKey, onConflict, ignore, mayReplace, changed, upsert)
+	// SQLite looks for no conflict where it can simply write over the row: in a table WITHOUT ROWID that has no other index.
+	key := m.get32(table + tableIndexes)
+	overwrites := m.get32(table+tableFlags)&withoutRowID != 0 && key != 0 &&
+		(onConflict == replaces || onConflict == asDeclared && m.memory[uint32(key+indexOnConflict)] == replaces)
+	if overwrites || m.get32(mayReplace) != 0 {
+		m.askUse(parse, Replace, table)
+	}
+}
+
+func (m *machine) writeVirtualTable(parse, table int32) {
+	m.askUse(parse, WriteVirtually, table)
+	m.askUse(parse, Replace, table) // which is all that counts in a trigger
+	m._sqlite3VtabMakeWritable(parse, table)
+}

@@ -1,0 +1,41 @@
+# Rights for tables
+
+A user's trial (by a model) dropped a protective trigger with the application's token, changed a posted entry, and put the trigger back. Any read-only token read the payroll, and none could be revoked alone.
+
+## Where a right is checked
+
+One prepared statement serves thousands of tenants and every token. SQLite's authorizer runs only when a statement is compiled.
+
+| Option | Verdict |
+|---|---|
+| Make the rights part of the statement cache's key | Not built. Each list of rights would compile its own copy of each statement, and crowd out the others |
+| Check the root page of each cursor that opens | Not built. It costs every run, and can't tell a trigger's cursor or a foreign key's from the statement's own |
+| Note what a statement needs while it compiles, and compare before each run | Chosen. A full token pays one comparison of a length |
+
+SQLite may compile a statement again inside a step, so a need is also checked at the moment when it is noted.
+
+## The authorizer alone is not enough
+
+Its `READ` misses the columns of `NATURAL` and `USING`, so a join could test guesses at a salary. It says nothing of the rows that `REPLACE` deletes. It names the trigger or view that a part
+belongs to, but a `WITH` clause of the same name gives the same answer. So `sqlite/core/uses.go` listens where the compiler holds the table itself, and sends what it hears through the authorizer.
+
+SQLite's own flag for "this may replace a row" is not enough either. In a table `WITHOUT ROWID` with no other index it writes over the row, and looks for no conflict.
+
+## Whose rights
+
+Triggers and foreign keys have the schema's. Otherwise whoever may post an entry could also forge the trail that a trigger keeps of it. The sender can still impose `OR REPLACE` on a trigger, so that counts as the sender's.
+
+Views have the sender's. With the schema's they would make a good filter of rows, but SQLite pushes a query's conditions inside a view, where an error's message can show a row that the view leaves out.
+
+Temporary objects need the right to the schema. A temporary trigger would act with the schema's rights, and its `RAISE(IGNORE)` could skip the tenant's own.
+
+## Revoking a subject
+
+The tenant's settings have a hash and an epoch for each revoked subject, and a token has the epoch that its subject had when it was made. So a revocation is as durable as that of all tokens, takes
+the same ways to feeds, loans and the past, and needs no clock. A list in the cluster record would have put two million tenants' revocations into one value.
+
+A receipt's print includes the token's rights, unless those are full. Giving each list of rights its own keys would have let a resend under a new token apply twice.
+
+## Tests
+
+`TestRandomStatementsShowAndChangeNothingForbidden` runs random statements under random rights on two tenants that differ only in what may not be read, and on plain SQLite.
