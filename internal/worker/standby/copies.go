@@ -111,7 +111,7 @@ func New(cfg Config) *Copies {
 	gauge("paddock_standby_memory_bytes", "Memory that those copies take, in pages and of the heap.", &s.bytes)
 	s.cfg.applied = metrics.NewCounter(prometheus.CounterOpts{Name: "paddock_standby_applied_records_total", Help: "Log records that this worker applied to its copies."})
 	s.ends = metrics.NewCounterVec(prometheus.CounterOpts{
-		Name: "paddock_standby_dropped_copies_total", Help: "Copies that were dropped: for memory, for a log that differs, or after an error.",
+		Name: "paddock_standby_dropped_copies_total", Help: "Copies that were dropped: for memory, for a log that has left them behind or differs, or after an error.",
 	}, []string{"reason"})
 	for _, reason := range []string{"memory", "diverged", "error"} {
 		s.ends.WithLabelValues(reason)
@@ -169,7 +169,7 @@ func (s *Copies) survey(ctx context.Context, now time.Duration) {
 	s.count.Store(count)
 	s.bytes.Store(bytes)
 
-	r := room{limit: size{heap: s.cfg.HeapBytes}}
+	r := room{limit: size{heap: s.cfg.HeapBytes}, shortAt: s.room.shortAt} // which only the survey changes
 	s.measure(&r)
 	drops, tasks := plan(s.listed, &r, now)
 	for _, t := range drops {
@@ -190,8 +190,8 @@ func (s *Copies) survey(ctx context.Context, now time.Duration) {
 }
 
 func (s *Copies) measure(r *room) {
-	r.used.pages, r.limit.pages = s.cfg.Pages.Memory()
-	r.strained = s.cfg.Pages.Strained()
+	used, limit := s.cfg.Pages.Memory()
+	r.limit.pages, r.full, r.strained = limit/pagesShare, float64(used) >= guessBelow*float64(limit), s.cfg.Pages.Strained()
 }
 
 // hear brings the entries' standings up to date.
@@ -205,7 +205,7 @@ func (s *Copies) hear(now time.Duration) {
 		}
 		s.mu.Lock()
 		if e == nil {
-			e = &entry{facts: facts{since: now}}
+			e = &entry{facts: facts{Standing: standing}}
 			s.entries[standing.Tenant], s.listed = e, append(s.listed, &e.facts)
 		} else if !standing.Held {
 			delete(s.entries, standing.Tenant)
@@ -213,11 +213,8 @@ func (s *Copies) hear(now time.Duration) {
 			forgotten = true
 		}
 		s.mu.Unlock()
-		if standing.Rank != 0 && e.facts.Rank != standing.Rank {
-			e.facts.since = now
-		}
 		if standing.End > e.facts.End {
-			e.facts.stirredAt = now
+			e.facts.grow(standing.End, now)
 		}
 		e.facts.Standing = standing
 	}
@@ -271,7 +268,7 @@ func (s *Copies) next(quits bool) (job, bool) {
 	for len(s.jobs) > 0 && !quits {
 		j := s.jobs[len(s.jobs)-1]
 		s.jobs = s.jobs[:len(s.jobs)-1]
-		if s.measure(&s.room); j.step != build || s.room.admits(j.priority) {
+		if s.measure(&s.room); j.step != build || s.room.admits(j.priority, s.now()) {
 			return j, true
 		}
 	}
@@ -310,9 +307,7 @@ func (s *Copies) add(ctx context.Context, j job) error {
 	taken := c.progress.Load().size
 	s.steps.Lock()
 	defer s.steps.Unlock()
-	if s.room.used.heap += taken.heap; j.priority == urgent {
-		s.room.urgent = s.room.urgent.plus(taken)
-	}
+	s.room.add(j.priority, taken)
 	return nil
 }
 

@@ -246,7 +246,8 @@ func (w *world) survey() {
 	s := w.copies
 	s.workers = mostWorkers
 	for range 2 {
-		w.now += settleTime
+		w.now += shortFor
+		s.Want(w.name, false)
 		s.survey(w.ctx, w.now)
 		for _, j := range s.jobs {
 			s.take(w.ctx, j)

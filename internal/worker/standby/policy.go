@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"paddock/internal/base/lease"
 	"paddock/internal/worker/replication"
 )
 
@@ -12,13 +13,13 @@ import (
 // A poor choice costs time, never data.
 
 const (
-	// settleTime is how long a worker stands by for a tenant before it builds a copy that only a failover would use.
-	// Many tenants wake for one request, and a failover gives thousands new standbys at a bad moment.
-	settleTime = 10 * time.Second
+	// A tenant is busy for wantedFor once it has had busyRecords within busySpan. Only such a one is likely to have a request
+	// in the first moment of a failover, and to have done far more work than its copy costs.
+	busyRecords, busySpan = 8, 20 * time.Second
 	// A tenant stays wanted for wantedFor after a caller could have used its copy, and urgent for urgentFor.
 	wantedFor, urgentFor = 2 * time.Minute, time.Minute
-	// Once one in usualShare of a worker's tenants is wanted, the others get copies before their first transactions.
-	// Those would otherwise be a few in every hundred, and so set the p99.
+	// Once one in usualShare of a worker's tenants is wanted, the others get copies at their first commits.
+	// First transactions would otherwise be a few in every hundred, and so set the p99.
 	usualShare = 4
 	// Records are applied once there are batchRecords, or the first has waited for longestLag. A batch reads and hashes
 	// each page once, however many of its records change it.
@@ -31,63 +32,82 @@ type priority byte
 
 const (
 	unneeded priority = iota
-	likely            // to be wanted: it has been, or many others are
-	heir              // this worker is the first to take it over
+	likely            // to be used: by a takeover of a busy tenant, or by a caller who has yet to come
 	wanted            // callers in this zone begin transactions on it
 	urgent            // those queue for the write turn, or it would be slow to take over with no copy
 )
 
-// A copy is built while the worker's memory is less full than its priority's first figure, and dropped once that is fuller
-// than the second. So the worker's own tenants displace all of them, and those that are wanted displace the others.
-var fullness = [...]struct{ build, drop float64 }{likely: {0.60, 0.70}, heir: {0.70, 0.80}, wanted: {0.85, 0.93}}
-
-// urgentShare is how much urgent copies may take, however full the memory is.
-const urgentShare = 0.25
+const (
+	// pagesShare is the part of the page cache that copies may have. A cache is full when it works, so its fullness says nothing.
+	pagesShare = 3
+	// Copies are built while those that matter as much take under buildBelow of their room, and are dropped once all take more than that room.
+	buildBelow = 0.75
+	// guessBelow is how full the page cache may be for a copy that is only likely to be used.
+	guessBelow = 0.7
+	// After a copy was dropped for memory, none that matters no more is built for shortFor, unless it is urgent.
+	shortFor = time.Minute
+	// usualPages is the least that a copy counts for, since a new one grows to about that.
+	usualPages = 128 << 10
+)
 
 // A size is an amount of memory, in bytes.
 type size struct{ pages, heap int64 }
 
 func (s size) plus(o size) size  { return size{s.pages + o.pages, s.heap + o.heap} }
 func (s size) minus(o size) size { return size{s.pages - o.pages, s.heap - o.heap} }
+func (s size) counted() size     { return size{max(s.pages, usualPages), s.heap} }
 
-// A room is the worker's memory. Its pages are those of all tenants, and its heap only the part for copies.
+// A room is the memory for copies.
 type room struct {
-	used, urgent, limit size
-	strained            bool // unsaved pages are running out of room
+	limit    size
+	taken    [urgent + 1]size          // by the copies of each priority
+	full     bool                      // the page cache is: see guessBelow
+	strained bool                      // unsaved pages are running out of room
+	shortAt  [urgent + 1]time.Duration // when a copy of at least each priority was last dropped for memory
 }
 
-func (r room) share(s size) float64 {
+// share returns how much of the room the copies take that have at least that priority.
+func (r *room) share(least priority) float64 {
+	var s size
+	for _, taken := range r.taken[least:] {
+		s = s.plus(taken)
+	}
 	return max(float64(s.pages)/float64(r.limit.pages), float64(s.heap)/float64(r.limit.heap))
 }
 
+func (r *room) add(p priority, s size) { r.taken[p] = r.taken[p].plus(s.counted()) }
+
 // admits says whether to build another copy.
-func (r room) admits(p priority) bool {
-	if p == urgent {
-		return !r.strained && (r.share(r.urgent) < urgentShare*3/4 || r.admits(wanted))
-	}
-	return !r.strained && r.share(r.used) < fullness[p].build
+func (r *room) admits(p priority, now time.Duration) bool {
+	short := r.shortAt[p] != 0 && now-r.shortAt[p] < shortFor
+	return !r.strained && r.share(p) < buildBelow && (p == urgent || !short) && (p >= wanted || !r.full)
 }
 
-// keeps says whether a copy may stay.
-func (r room) keeps(p priority) bool {
-	if p == urgent {
-		return !r.strained && (r.share(r.urgent) <= urgentShare || r.keeps(wanted))
-	}
-	return !r.strained && r.share(r.used) <= fullness[p].drop
-}
+func (r *room) overfull() bool { return r.strained || r.share(unneeded) > 1 }
 
 // facts are what is known of one tenant. Times are on one monotonic clock, where 0 is never.
 type facts struct {
 	replication.Standing
-	since                              time.Duration // when this worker first stood by for it
 	wantedAt, contendedAt, demandingAt time.Duration
-	stirredAt                          time.Duration // when its log last grew
+	stirredAt                          time.Duration // when its log last grew, since this worker has stood by for it
+	busyAt, countedFrom                time.Duration
+	counted                            lease.TXID    // records since then
 	behindAt                           time.Duration // when the first record came that its copy lacks
 	retryAt                            time.Duration // after a failure
 
 	usual  bool // it is usual for this worker's tenants to be wanted
 	copied bool
 	progress
+}
+
+// grow notes that the log now has a later end.
+func (f *facts) grow(end lease.TXID, now time.Duration) {
+	if now-f.countedFrom >= busySpan {
+		f.countedFrom, f.counted = now, 0
+	}
+	if f.stirredAt, f.counted = now, f.counted+end-f.End; f.counted >= busyRecords {
+		f.busyAt = now
+	}
 }
 
 func (f *facts) priority(now time.Duration) priority {
@@ -97,9 +117,7 @@ func (f *facts) priority(now time.Duration) priority {
 		return urgent
 	case within(f.wantedAt, wantedFor):
 		return wanted
-	case f.Rank != 2: // or a takeover is under way
-		return heir
-	case f.usual, f.copied:
+	case f.copied, f.Rank != 2 && within(f.busyAt, wantedFor), f.usual && within(f.stirredAt, wantedFor):
 		return likely
 	}
 	return unneeded
@@ -120,7 +138,7 @@ func (f *facts) next(now time.Duration) step {
 	switch p := f.priority(now); {
 	case p == unneeded, f.Writes, f.Rank == 0:
 	case !f.copied:
-		if now >= f.retryAt && (p > heir || f.usual || now-f.since >= settleTime) {
+		if now >= f.retryAt {
 			return build
 		}
 	case f.Checkpoint > f.based && now >= f.retryAt:
@@ -145,7 +163,7 @@ func byWorth(a, b task) int {
 
 // plan returns the copies to drop at once, and the other steps with the most pressing last. It fills in what the copies take of the room.
 func plan(tenants []*facts, r *room, now time.Duration) (drops, tasks []task) {
-	r.used.heap, r.urgent = 0, size{}
+	clear(r.taken[:])
 	borrowed := 0
 	for _, f := range tenants {
 		p := f.priority(now)
@@ -153,31 +171,30 @@ func plan(tenants []*facts, r *room, now time.Duration) (drops, tasks []task) {
 			borrowed++
 		}
 		if f.copied {
-			if r.used.heap += f.size.heap; p == urgent {
-				r.urgent = r.urgent.plus(f.size)
-			}
+			r.add(p, f.size)
 		}
 	}
-	short := !r.keeps(likely)
+	overfull := r.overfull()
 	for _, f := range tenants {
 		f.usual = borrowed*usualShare >= len(tenants)
 		t := task{f, f.next(now), f.priority(now)}
 		switch {
-		case short && f.copied:
+		case overfull && f.copied:
 			drops = append(drops, t)
-		case t.step != rest && (t.step != build || r.admits(t.priority)):
+		case t.step != rest && (t.step != build || r.admits(t.priority, now)):
 			tasks = append(tasks, t)
 		}
 	}
 	slices.SortFunc(drops, byWorth)
 	drops = slices.DeleteFunc(drops, func(t task) (kept bool) {
-		switch kept = r.keeps(t.priority); {
+		switch kept = !r.overfull(); {
 		case kept && t.step != rest:
 			tasks = append(tasks, t)
-		case !kept && t.priority == urgent:
-			r.used, r.urgent = r.used.minus(t.size), r.urgent.minus(t.size)
 		case !kept:
-			r.used = r.used.minus(t.size)
+			r.taken[t.priority] = r.taken[t.priority].minus(t.size.counted())
+			for p := range t.priority + 1 {
+				r.shortAt[p] = now
+			}
 		}
 		return kept
 	})

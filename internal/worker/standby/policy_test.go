@@ -22,18 +22,19 @@ func TestTheStepForOneTenant(t *testing.T) {
 		facts
 		want step
 	}{
-		"a new first standby":            {facts{Standing: first, since: now - time.Second}, rest},
-		"a settled one":                  {facts{Standing: first, since: now - settleTime}, build},
-		"one that has just failed":       {facts{Standing: first, retryAt: now + 1}, rest},
-		"a new one that is demanding":    {facts{Standing: first, since: now, demandingAt: now}, build},
-		"a second standby":               {facts{Standing: second, demandingAt: now}, rest},
-		"a second that is wanted":        {facts{Standing: second, since: now, wantedAt: now}, build},
-		"a second where that is usual":   {facts{Standing: second, since: now, usual: true}, build},
-		"a short backlog":                {facts{Standing: first, copied: true, progress: behind, behindAt: now}, rest},
-		"an old one":                     {facts{Standing: first, copied: true, progress: behind, behindAt: now - longestLag}, apply},
-		"a long one":                     {facts{Standing: long, copied: true, progress: behind, behindAt: now}, apply},
-		"a new checkpoint":               {facts{Standing: first, copied: true, progress: progress{based: 4, applied: 10}}, rebase},
-		"a takeover that has yet to use": {facts{Standing: own, copied: true, progress: behind}, rest},
+		"a first standby":                 {facts{Standing: first, stirredAt: now}, rest},
+		"one of a busy tenant":            {facts{Standing: first, busyAt: now}, build},
+		"one that has just failed":        {facts{Standing: first, busyAt: now, retryAt: now + 1}, rest},
+		"one of a demanding tenant":       {facts{Standing: first, demandingAt: now}, build},
+		"a second standby":                {facts{Standing: second, busyAt: now, demandingAt: now}, rest},
+		"a second that is wanted":         {facts{Standing: second, wantedAt: now}, build},
+		"a second where that is usual":    {facts{Standing: second, usual: true, stirredAt: now}, build},
+		"one of a tenant that only reads": {facts{Standing: second, usual: true}, rest},
+		"a short backlog":                 {facts{Standing: first, copied: true, progress: behind, behindAt: now}, rest},
+		"an old one":                      {facts{Standing: first, copied: true, progress: behind, behindAt: now - longestLag}, apply},
+		"a long one":                      {facts{Standing: long, copied: true, progress: behind, behindAt: now}, apply},
+		"a new checkpoint":                {facts{Standing: first, copied: true, progress: progress{based: 4, applied: 10}}, rebase},
+		"a takeover that has yet to use":  {facts{Standing: own, copied: true, progress: behind}, rest},
 	} {
 		if got := c.next(now); got != c.want {
 			t.Errorf("%s gets step %d, want %d", name, got, c.want)
@@ -41,31 +42,41 @@ func TestTheStepForOneTenant(t *testing.T) {
 	}
 }
 
-// Tenants of all priorities ask for more than there is, while the worker's own take a share that jumps about.
+func TestOnlyATenantThatCommitsOftenIsBusy(t *testing.T) {
+	t.Parallel()
+	for gap, want := range map[time.Duration]bool{time.Second: true, 2 * time.Second: true, 4 * time.Second: false, time.Minute: false} {
+		var f facts
+		for now := time.Hour; now < 2*time.Hour; now += gap {
+			f.grow(f.End+1, now)
+			f.End++
+		}
+		if busy := f.busyAt != 0; busy != want {
+			t.Errorf("with a record every %v, busy is %v", gap, busy)
+		}
+	}
+}
+
+// Tenants of all priorities ask for more than there is, while the room jumps about and their copies grow.
 func TestCopiesStayWithinTheirRoomAndSettle(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
-		const now, largest = time.Hour, 20
-		limit := size{pages: 1000, heap: rapid.Int64Range(200, 2000).Draw(t, "heap")}
-		tenants := make([]*facts, rapid.IntRange(1, 200).Draw(t, "tenants"))
+		const now = time.Hour
+		r := room{limit: size{heap: rapid.Int64Range(200, 2000).Draw(t, "heap")}}
+		tenants, grown := make([]*facts, rapid.IntRange(1, 200).Draw(t, "tenants")), map[*facts]size{}
 		for i := range tenants {
 			f := &facts{Standing: replication.Standing{Tenant: fmt.Sprint(i), Held: true, Rank: rapid.IntRange(1, 2).Draw(t, "rank")}}
-			switch f.size = (size{rapid.Int64Range(1, largest).Draw(t, "pages"), 5}); rapid.IntRange(0, 3).Draw(t, "use") {
+			switch grown[f] = (size{rapid.Int64Range(1, 3*usualPages).Draw(t, "pages"), 5}); rapid.IntRange(0, 3).Draw(t, "use") {
 			case 1:
 				f.wantedAt = now
 			case 2:
 				f.contendedAt = now
+			case 3:
+				f.busyAt = now
 			}
 			tenants[i] = f
 		}
-		// survey returns how many copies it has built and dropped, and the room afterwards.
-		survey := func(own int64) (changes int, r room) {
-			r = room{limit: limit, used: size{pages: own}}
-			for _, f := range tenants {
-				if f.copied {
-					r.used.pages += f.size.pages
-				}
-			}
+		builds := map[*facts]int{}
+		survey := func() {
 			drops, tasks := plan(tenants, &r, now)
 			for _, d := range drops {
 				d.copied = false
@@ -75,30 +86,29 @@ func TestCopiesStayWithinTheirRoomAndSettle(t *testing.T) {
 					t.Fatalf("a copy of priority %d was dropped before a lesser one", d.priority)
 				}
 			}
+			if r.share(unneeded) > 1 {
+				t.Fatalf("copies take %v of %v", r.taken, r.limit)
+			}
 			for _, task := range slices.Backward(tasks) {
-				if task.step == build && r.admits(task.priority) {
-					task.copied, changes = true, changes+1
-					if r.used = r.used.plus(task.size); task.priority == urgent {
-						r.urgent = r.urgent.plus(task.size)
+				if task.step == build && r.admits(task.priority, now) {
+					if builds[task.facts]++; builds[task.facts] > 1 && task.priority != urgent || task.priority == likely && r.full {
+						t.Fatalf("a copy of priority %d is built %d times, in a cache that is full: %v", task.priority, builds[task.facts], r.full)
 					}
+					r.add(task.priority, size{1, 5})
+					task.copied, task.size = true, grown[task.facts]
 				}
 			}
-			return changes + len(drops), r
 		}
-		for _, own := range rapid.SliceOfN(rapid.Int64Range(0, limit.pages), 1, 6).Draw(t, "own") {
+		for _, pages := range rapid.SliceOfN(rapid.Int64Range(1, 100*usualPages), 1, 6).Draw(t, "room") {
+			r.limit.pages, r.full = pages, rapid.Bool().Draw(t, "full")
 			for range 3 {
-				survey(own)
+				survey()
 			}
-			changes, r := survey(own)
-			if changes > 0 {
-				t.Fatalf("%d copies still come or go", changes)
-			}
-			if copies := r.used.minus(size{pages: own}); r.share(r.used) > 1 && (copies != r.urgent || r.share(copies) > urgentShare) {
-				t.Fatalf("copies take %v, of which %v are urgent, beside %d of %v", copies, r.urgent, own, limit)
-			}
-			lacks := func(f *facts) bool { return f.priority(now) == urgent && !f.copied }
-			if slices.ContainsFunc(tenants, lacks) && r.share(r.urgent) < urgentShare/2 {
-				t.Fatalf("a contended tenant has no copy, though those take only %v", r.urgent)
+			for p := wanted; p <= urgent; p++ {
+				lacks := func(f *facts) bool { return f.priority(now) == p && !f.copied }
+				if slices.ContainsFunc(tenants, lacks) && r.share(p) < buildBelow && r.shortAt[p] == 0 {
+					t.Fatalf("a tenant of priority %d has no copy, though copies take only %v of %v", p, r.taken, r.limit)
+				}
 			}
 		}
 	})
@@ -109,7 +119,7 @@ func TestSecondStandbysBuildAheadOnlyWhereManyTenantsAreWanted(t *testing.T) {
 	for borrowed, want := range map[int]int{0: 0, 24: 24, 25: 100} {
 		tenants := make([]*facts, 100)
 		for i := range tenants {
-			if tenants[i] = (&facts{Standing: replication.Standing{Held: true, Rank: 2}}); i < borrowed {
+			if tenants[i] = (&facts{Standing: replication.Standing{Held: true, Rank: 2}, stirredAt: time.Hour}); i < borrowed {
 				tenants[i].wantedAt = time.Hour
 			}
 		}
