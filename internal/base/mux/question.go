@@ -32,7 +32,9 @@ type inquiry struct {
 	asked          uint64
 	askedAt        time.Duration
 	nearest, usual time.Duration // round trips: one that follows the quickest, and the mean
-	watching       bool          // for late verdicts
+	floor          floor
+	measuring      bool // questions follow each other until the floor is known
+	watching       bool // for late verdicts
 }
 
 // A Question has been sent to a standby.
@@ -67,7 +69,7 @@ func (c *Client) Distance(at time.Time) (time.Duration, bool) {
 	return distance, distance <= maxDistance
 }
 
-// RoundTrip returns about the least time that the worker takes to answer. It isn't known until that has been measured, nor while the worker is late.
+// RoundTrip returns the least time that the worker has lately taken to answer. It isn't known until that has been measured, nor while the worker is late.
 func (c *Client) RoundTrip(at time.Time) (_ time.Duration, known bool) {
 	now := at.Sub(c.born)
 	c.mu.Lock()
@@ -75,10 +77,11 @@ func (c *Client) RoundTrip(at time.Time) (_ time.Duration, known bool) {
 	switch {
 	case !c.Timed || c.retired.Load():
 		return 0, false
-	case len(c.questions) == 0 && (now-c.askedAt > maxDistance || c.nearest == 0):
+	case len(c.questions) == 0 && (now-c.askedAt > maxDistance || !c.floor.known()):
+		c.measuring = true
 		c.ask(lease.Condition{}, now)
 	}
-	return c.nearest, c.nearest != 0 && (len(c.questions) == 0 || now-c.questions[0].askedAt <= maxDistance)
+	return c.floor.get(), c.floor.known() && (len(c.questions) == 0 || now-c.questions[0].askedAt <= maxDistance)
 }
 
 // Ask sends a question to a worker that [Client.Distance] has found worth it. It never blocks.
@@ -134,6 +137,10 @@ func (c *Client) hear(verdict frame, now time.Duration) error {
 	if took := min(max(now-q.askedAt, 0), 2*maxDistance); q.timed {
 		c.nearest = cmp.Or(c.nearest, took)
 		c.nearest, c.usual = min(took, c.nearest+(took-c.nearest)/16), c.usual+(took-c.usual)/16
+		c.floor.add(took, now)
+	}
+	if c.measuring = c.measuring && !c.floor.known(); c.measuring && len(c.questions) == 0 {
+		c.ask(lease.Condition{}, now)
 	}
 	defer q.settle(open)()
 	c.mu.Unlock()

@@ -2,6 +2,7 @@ package mux
 
 import (
 	"net"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -43,6 +44,41 @@ func TestTheDistanceIsFollowedAmongQuestionsAboutTheDisk(t *testing.T) {
 			if got, _ := c.Distance(time.Now()); got != roundTrip {
 				t.Errorf("the distance is %v, want %v", got, roundTrip)
 			}
+		}
+	})
+}
+
+// A caller that took a busy worker for a far one would send a lent transaction past its borrower, or have a writer in its own zone lend.
+func TestARoundTripIsNotLengthenedByLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		defer near.Close()
+		delay, worker := new(atomic.Int64), duplex.New(far, nil)
+		delay.Store(int64(20 * time.Millisecond))
+		worker.Start(NewServer(worker, nil, func(_ lease.Condition, verdict func(bool)) { time.AfterFunc(time.Duration(delay.Load()), func() { verdict(false) }) }))
+		c := NewClient(duplex.New(near, nil), 1, new(VerdictTimer))
+		c.Timed = true
+		after := func(d time.Duration) (roundTrip time.Duration) {
+			for end := time.Now().Add(d); time.Now().Before(end); synctest.Wait() {
+				roundTrip, _ = c.RoundTrip(time.Now())
+				time.Sleep(100 * time.Millisecond)
+			}
+			return roundTrip
+		}
+		c.RoundTrip(time.Now())
+		synctest.Wait()
+		delay.Store(int64(time.Millisecond))
+		time.Sleep(time.Second)
+		if got, known := c.RoundTrip(time.Now()); got != time.Millisecond || !known {
+			t.Errorf("after a stall at the start, the round trip is %v (%v)", got, known)
+		}
+		synctest.Wait()
+		delay.Store(int64(5 * time.Millisecond))
+		if got := after(spanLength); got != time.Millisecond {
+			t.Errorf("under load, it is %v", got)
+		}
+		if got := after(3 * spanLength); got != 5*time.Millisecond {
+			t.Errorf("long after the way has changed, it is %v", got)
 		}
 	})
 }
