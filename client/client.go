@@ -8,7 +8,9 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
+	"net"
 	"strings"
 	"time"
 
@@ -23,6 +25,11 @@ type Config struct {
 	URLs []string
 	// Token is the admin token, or a tenant's.
 	Token string
+	// ProxyToken is a named token with the scope "proxy", which opens no tenant. With it, the client has a standby confirm each read
+	// while the writer runs it, as a proxy does. That saves a round trip between zones. A worker's refusal of it goes to [slog.Default].
+	ProxyToken string
+	// Dial, if set, makes the connections in place of a [net.Dialer].
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// TLS is for https URLs. Nil trusts the system's authorities.
 	TLS *tls.Config
 	// RetryFor is how long a call keeps trying. The default is 30 seconds. It doesn't cut short
@@ -56,9 +63,14 @@ func New(config Config) (*Client, error) {
 	if c.transacts = ordinary; config.ConcurrentWhenContended {
 		c.transacts = retried
 	}
-	sender, err := delivery.New(delivery.Config{
+	sending := delivery.Config{
 		URLs: config.URLs, TLS: config.TLS, RetryFor: c.retryFor, MaxConns: cmp.Or(config.MaxConns, 256), ShareAt: crowd,
-	})
+		ProxyToken: strings.TrimSpace(config.ProxyToken), Dial: config.Dial,
+	}
+	if sending.ProxyToken != "" {
+		sending.ShareAt = 1 // only a shared connection can use it
+	}
+	sender, err := delivery.New(sending)
 	if err != nil {
 		return nil, err
 	}

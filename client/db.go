@@ -15,16 +15,15 @@ import (
 )
 
 // A DB is one tenant's database. Each of its calls is a transaction of its own, in one round trip.
-// It is safe for concurrent use. It is small, and remembers the tenant's writer, so keep it.
+// It is safe for concurrent use, and costs almost nothing to make, since its Client remembers the tenant's writer.
 type DB struct {
 	runner
 	client *Client
 	tenant string // "" for the token's
 	token  string
 
-	mu       sync.Mutex
-	route    Route
-	standbys delivery.Standbys
+	mu    sync.Mutex
+	route Route
 }
 
 // A Route is what the tenant's answers have said about it.
@@ -126,21 +125,10 @@ func (db *DB) deliver(ctx context.Context, kind delivery.Kind, body []byte) (del
 	if strings.Trim(key, " ") != key || strings.ContainsFunc(key, unicode.IsControl) {
 		return delivery.Reply{}, fmt.Errorf("%w: %q", errBadKey, key) // it wouldn't arrive the same by every way
 	}
-	db.mu.Lock()
-	route, standbys := db.route, db.standbys
-	db.mu.Unlock()
-	r := &delivery.Request{
-		Kind: kind, Method: http.MethodPost, Path: delivery.SQLPath(db.tenant, kind), Standbys: standbys,
-		Tenant: db.tenant, Token: db.token, Writer: route.URL, Lease: route.Lease, Key: key, Tag: tagOf(ctx),
+	return db.client.sender.Send(ctx, &delivery.Request{
+		Kind: kind, Method: http.MethodPost, Tenant: db.tenant, Token: db.token, Key: key, Tag: tagOf(ctx),
 		Patience: patienceOf(ctx, db.token), Body: body, SQL: hrana.ReadHeader(body),
-	}
-	reply, err := db.client.sender.Send(ctx, r)
-	if r.Standbys != standbys {
-		db.mu.Lock()
-		defer db.mu.Unlock()
-		db.standbys = r.Standbys
-	}
-	return reply, err
+	})
 }
 
 // learn notes an answer's route, and returns its txid.

@@ -18,7 +18,7 @@ func init() { sql.Register("paddock", Driver{}) }
 //
 //	http://10.0.0.1:7400/db/acme/?authToken=TOKEN&worker=http://10.0.0.2:7400
 //
-// Each [sql.Open] makes a [Client]. To share one between tenants, use [DB.Connector].
+// The parameter proxyToken is [Config.ProxyToken]. Each [sql.Open] makes a [Client]. To share one between tenants, use [DB.Connector].
 type Driver struct{}
 
 // Open implements [driver.Driver]. Package sql doesn't call it.
@@ -53,12 +53,12 @@ func parseSource(source string) (config Config, tenant string, err error) {
 		return config, "", errors.New(form)
 	}
 	for name := range parameters {
-		if name != "authToken" && name != "worker" {
-			return config, "", fmt.Errorf("the data source has the parameter %q: there are only authToken and worker", name)
+		if name != "authToken" && name != "worker" && name != "proxyToken" {
+			return config, "", fmt.Errorf("the data source has the parameter %q: there are only authToken, worker and proxyToken", name)
 		}
 	}
 	own := url.URL{Scheme: u.Scheme, Host: u.Host, Path: strings.TrimSuffix(prefix, "/")}
-	return Config{URLs: append(parameters["worker"], own.String()), Token: parameters.Get("authToken")}, tenant, nil
+	return Config{URLs: append(parameters["worker"], own.String()), Token: parameters.Get("authToken"), ProxyToken: parameters.Get("proxyToken")}, tenant, nil
 }
 
 // Connector returns the database as [sql.OpenDB] takes it. Closing that leaves the Client open.

@@ -31,12 +31,11 @@ func (s site) asProxy(url, token, proxyToken string) *mux.Client {
 		s.t.Fatal(err)
 	}
 	defer resp.Body.Close()
-	var vigil *mux.VerdictTimer
+	var timer *mux.VerdictTimer
 	if resp.Header.Get(mux.HeaderProxy) == mux.Trusted {
-		vigil, err = mux.ProcessVerdictTimer()
-		s.must(err)
+		timer = mux.NewVerdictTimer()
 	}
-	return mux.NewClient(duplex.New(socket, nil), 1, vigil)
+	return mux.NewClient(duplex.New(socket, nil), 1, timer)
 }
 
 func TestOnlyAProxysTokenGetsUnconfirmedAnswersAndItGetsNothingElse(t *testing.T) {

@@ -35,9 +35,10 @@ type clientRig struct {
 }
 
 type rigTenant struct {
-	URL       string `json:"url"`
-	WriterURL string `json:"writerUrl"`
-	Token     string `json:"authToken"`
+	URL        string `json:"url"`
+	WriterURL  string `json:"writerUrl"`
+	Token      string `json:"authToken"`
+	ProxyToken string `json:"proxyToken"`
 }
 
 func (r *clientRig) newTenant() rigTenant {
@@ -45,7 +46,7 @@ func (r *clientRig) newTenant() rigTenant {
 	name := fmt.Sprint("books-", r.tenants)
 	token := r.create(name, "")
 	r.admin("POST /v1/tenants/"+name+"/move", `{"to": "worker-1"}`).is(http.StatusOK)
-	return rigTenant{cmp.Or(r.front, r.Node("worker-0").URL) + "/db/" + name + "/", r.Node("worker-1").URL + "/db/" + name + "/", token}
+	return rigTenant{cmp.Or(r.front, r.Node("worker-0").URL) + "/db/" + name + "/", r.Node("worker-1").URL + "/db/" + name + "/", token, r.ProxyToken}
 }
 
 func (r *clientRig) killWriter() {

@@ -10,6 +10,7 @@ export const accounts = 50;
 export interface Address {
   url: string; // postgres:// or http://
   token: string; // for Paddock
+  proxyToken?: string; // likewise, if the URL is a worker's
   tenant: number; // for PostgreSQL, where tenants share tables
 }
 

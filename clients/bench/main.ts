@@ -32,7 +32,7 @@ interface Outcome {
 }
 
 const job = (await json(process.stdin)) as Job;
-const fetch = job.client === "fetch" ? retryingFetch() : undefined;
+const fetch = job.client === "fetch" ? retryingFetch({ proxyToken: job.callers[0]?.proxyToken }) : undefined;
 const onPostgres = (address: Address) => address.url.startsWith("postgres:");
 
 async function open(address: Address): Promise<Books> {

@@ -52,6 +52,7 @@ func (b *benchFlags) app() *cobra.Command {
 	}
 	addPlanFlags(cmd, &plan)
 	cmd.Flags().IntVar(&writerCores, "writer-cores", 0, "as --one-writer, and give that worker so many cores of its own, apart from any --cores")
+	cmd.Flags().BoolVar(&plan.Direct, "direct", false, "use no proxy: send with a Go client in each zone, and point Node.js at a worker")
 	cmd.Flags().StringVar(&plan.Roll.To, "upgrade-to", "", "during the load, roll half-way to this `program`, back, and all the way")
 	cmd.Flags().BoolVar(&plan.Roll.ByNode, "by-node", false, "with --upgrade-to, restart one node at a time, in place of one zone")
 	cmd.Flags().BoolVar(&plan.Roll.Kill, "kill", false, "with --upgrade-to, kill a worker half-way")

@@ -21,7 +21,8 @@ func (b *benchFlags) compare() *cobra.Command {
 		Use:   "compare [LOAD...]",
 		Short: "Run an application's traffic on PostgreSQL and on Paddock, in turn",
 		Long: `Run the loads of 'paddock bench app' on PostgreSQL, with two standbys of which one is synchronous, on the same
-behind PgBouncer, and on Paddock. They take turns on the same cores, each from empty disks, and all books are audited.
+behind PgBouncer, on Paddock through its proxies, and on Paddock directly. They take turns on the same cores, each from empty
+disks, and all books are audited.
 
 ` + loadsHelp,
 		Example: `  paddock bench compare --cores 8 --postgres-bin /usr/lib/postgresql/18/bin mix mix@800 point posting
@@ -43,7 +44,7 @@ behind PgBouncer, and on Paddock. They take turns on the same cores, each from e
 	}
 	addPlanFlags(cmd, &config.Plan)
 	flags := cmd.Flags()
-	flags.StringSliceVar(&config.Systems, "systems", []string{compare.Postgres, compare.Pooled, compare.Paddock}, "postgres, pgbouncer, paddock, or paths of other builds of Paddock")
+	flags.StringSliceVar(&config.Systems, "systems", []string{compare.Postgres, compare.Pooled, compare.Paddock, compare.Direct}, "postgres, pgbouncer, paddock, direct, or paths of other builds of Paddock")
 	flags.IntVar(&config.Runs, "runs", 3, "how many times to run each system")
 	flags.IntVar(&config.PostgresConns, "postgres-conns", 192, "connections to PostgreSQL, from all zones together")
 	addPostgresFlags(cmd, &config.Postgres)

@@ -77,7 +77,7 @@ func TestTheApplicationRunsInZonesOnBothSystems(t *testing.T) {
 	release()
 	out := devtest.Terminal{T: t, Dir: t.TempDir()}.Prints("", "bench compare --json --runs 1 --zones 4ms --postgres-wal-mb 32 --postgres-conns 6"+smallApp,
 		"--node-dir", nodeDir, "node:orm", "drizzle:orm", "mix")
-	for _, r := range reportsIn(t, out, 3) {
+	for _, r := range reportsIn(t, out, 4) {
 		mix := r.Loads[2]
 		_, pooled := mix.CPUByRole["pooler"]
 		if r.Books != "ok" || len(mix.Errors) > 0 || mix.Reads.Succeeded == 0 || mix.CPUPerRequest == 0 || mix.RoundTrip.P50 < 2 || mix.Commits.P50 < 2 ||

@@ -1,4 +1,4 @@
-import type { Answer, Transport } from "./transport.js";
+import type { Answer, Fields, Transport } from "./transport.js";
 import { WholeResponse } from "./whole.js";
 
 const shared = globalThis as Record<symbol, RequestInit["dispatcher"]>;
@@ -6,6 +6,16 @@ const dispatcherKey = Symbol.for("undici.globalDispatcher.1"); // the number is 
 
 /** Returns the dispatcher that all copies of undici share, Node's own included. Other runtimes have none. */
 export const nodesDispatcher = (): RequestInit["dispatcher"] => shared[dispatcherKey];
+
+/** Takes each header's name, and then its value. */
+export function fieldsOf(raw: (Buffer | string)[]): Fields {
+  const fields = Object.create(null) as Partial<Fields>;
+  for (let i = 0; i < raw.length; i += 2) {
+    const [name, value] = [raw[i]?.toString("latin1").toLowerCase() ?? "", raw[i + 1]?.toString("latin1") ?? ""];
+    fields[name] = fields[name] === undefined ? value : `${fields[name]}, ${value}`;
+  }
+  return fields as Fields;
+}
 
 /** Sends on the connections that Node's `fetch` uses, without the web streams and signals that take most of its time. */
 export const dispatch: Transport = (send, progress) => {
@@ -18,15 +28,16 @@ export const dispatch: Transport = (send, progress) => {
       hangUp?.(reason);
       reject(reason); // it may still be connecting
     };
-    let head = { status: 0, statusText: "", fields: [] as Buffer[] };
+    let head = { status: 0, statusText: "" };
+    let fields: Fields = {};
     const parts: Buffer[] = [];
     nodesDispatcher()?.dispatch(send, {
       onConnect(cancel) {
         hangUp = cancel;
         if (aborted) cancel(aborted);
       },
-      onHeaders(status, fields, _resume, statusText) {
-        head = { status, statusText, fields };
+      onHeaders(status, raw, _resume, statusText) {
+        [head, fields] = [{ status, statusText }, fieldsOf(raw)];
         progress();
         return true;
       },
@@ -36,9 +47,9 @@ export const dispatch: Transport = (send, progress) => {
         return true;
       },
       onComplete() {
-        const response = new WholeResponse(head, Buffer.concat(parts));
+        const response = new WholeResponse(head, fields, Buffer.concat(parts));
         // eslint-disable-next-line @typescript-eslint/no-unsafe-class-instance-assignment -- it does extend Response
-        resolve({ response, header: (name) => response.header(name) });
+        resolve({ response, header: (name) => fields[name] ?? null });
       },
       onError: reject,
     });

@@ -1,13 +1,19 @@
-import { partOf } from "./borrow.js";
+import { partOf } from "./guess.js";
 import { clockHeader } from "./clock.js";
 import { dispatch, nodesDispatcher } from "./dispatch.js";
-import { type Answer, over } from "./transport.js";
+import { noStatements, sharing } from "./shared.js";
+import { type Answer, type Fields, over } from "./transport.js";
 import { remember, Workers } from "./workers.js";
 
 /** Options of {@link retryingFetch}. */
 export interface RetryOptions {
   /** Other workers' URLs. A request goes to the next one when a worker doesn't answer, so with these a `fetch` is for one cluster only. */
   workers?: string[];
+  /**
+   * A named token with the scope `proxy`, which opens no tenant. With it, a standby confirms each read while the writer runs it, which saves
+   * a round trip between zones. It is used only in Node.js, and without a `fetch` of your own. Never give it to a browser.
+   */
+  proxyToken?: string | undefined;
   /** When to stop retrying. The default is a minute; Paddock remembers a key for ten. */
   giveUpAfterMs?: number;
   /** How long a send may make no progress. The default, 45 s, allows for Paddock's default limit on SQL time. */
@@ -25,7 +31,6 @@ export interface RetryOptions {
 }
 
 type Body = Uint8Array<ArrayBuffer>;
-type Fields = Record<string, string>; // headers, by their names in lower case
 /** `stranger` marks a refusal from a former writer's address, which may since have gone to another cluster, or to any server. */
 type Outcome = Answer & { stranger?: boolean };
 
@@ -34,7 +39,6 @@ const stampHeader = "paddock-stamp";
 const publicUrlHeader = "paddock-public-url";
 const patienceHeader = "paddock-patience";
 const adminToken = /^Bearer +paddock-admin-/i;
-const noStatements = new TextEncoder().encode(JSON.stringify({ requests: [{ type: "close" }] }));
 const hranaPath = /(?:\/db(?:\/([^/]+))?)?(?:\/tx\/[0-9a-z]+)?\/v[23]\/(?:pipeline|cursor)$/;
 
 /** No `fetch` tells how an upload goes, so a body gets the time that it takes at 8 kB/s, while its key can outlast a resend. */
@@ -69,6 +73,7 @@ function clusterTime(answer: Answer, sent: Fields): number | undefined {
 export function retryingFetch(options: RetryOptions = {}): typeof fetch {
   const { giveUpAfterMs = 60_000, sendTimeoutMs = 45_000, fetch: send = fetch } = options;
   const transport = options.fetch || !nodesDispatcher() ? over(send) : dispatch;
+  const proxyToken = options.proxyToken?.trim() ?? ""; // it often comes from a file
   let skewMs = 0; // the cluster's clock minus ours
   const others = (options.workers ?? []).map((url) => new URL(url));
   const clusters = new Map<string, Workers>();
@@ -99,10 +104,12 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
     if (part === "begins") timed["paddock-borrow"] = "1";
     const writer = workers.writerOf(tenant);
     const borrower = part && writer && !last ? workers.borrowerOf(tenant, writer) : undefined;
-    const origin = borrower ?? writer ?? (inDoubt && !last?.stranger ? workers.survivor() : workers.any());
+    const origin = borrower ?? writer ?? (inDoubt && !last?.stranger ? workers.survivor(tenant) : workers.any());
     // A load balancer's URL may have a prefix that workers don't know.
     const path = writer || !workers.isGiven(origin) ? workerPath : own.pathname;
-    const exchange = workers.send({ method: "POST", origin, path, headers: timed, body }, sendTimeoutMs, uploadMs(body) + extraPatienceMs(headers));
+    // Any other origin may be a load balancer, which must go on spreading the requests.
+    const shared = writer && transport === dispatch ? sharing(proxyToken, borrower ? [] : workers.witnessesOf(tenant, writer)) : undefined;
+    const exchange = workers.send({ method: "POST", origin, path, headers: timed, body }, sendTimeoutMs, uploadMs(body) + extraPatienceMs(headers), shared);
     const abort = () => {
       exchange.abort(new Error("the caller aborted"));
     };
@@ -111,7 +118,7 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
       const answer = await exchange.answer;
       if (answer.response.status >= 500) workers.failed(origin);
       else workers.answered(origin);
-      if (answer.response.ok) workers.learn(tenant, answer.header("paddock-writer-url"), answer.header("paddock-standby-urls"));
+      if (answer.response.ok) workers.learn(tenant, answer);
       if (answer.response.ok || !isFinal(answer.response.status)) return answer;
       const strange = [undefined, "UNAUTHORIZED", "TENANT_NOT_FOUND"].includes(await codeOf(answer.response));
       return { ...answer, stranger: strange && workers.forget(tenant, origin) };

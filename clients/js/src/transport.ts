@@ -1,9 +1,12 @@
-/** One HTTP request. The names of its headers are in lower case. */
+/** Headers, by their names in lower case. */
+export type Fields = Record<string, string>;
+
+/** One HTTP request. */
 export interface Send {
   method: "POST" | "HEAD";
   origin: string;
   path: string;
-  headers?: Record<string, string>;
+  headers?: Fields;
   body?: Uint8Array<ArrayBuffer>;
 }
 
@@ -12,6 +15,13 @@ export interface Answer {
   response: Response;
   /** Reads a header by its name in lower case, without making the response's `Headers`. */
   header(name: string): string | null;
+  /** The tenant's, if the worker trusts this client, and it didn't know them. */
+  standbys?: Standby[];
+}
+
+export interface Standby {
+  url: string;
+  replica?: bigint;
 }
 
 /** A send that is under way. */

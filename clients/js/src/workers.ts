@@ -1,5 +1,6 @@
-import { isNearer } from "./borrow.js";
-import type { Exchange, Send, Transport } from "./transport.js";
+import { isNearer } from "./guess.js";
+import type { Witness } from "./shared.js";
+import type { Answer, Exchange, Send, Standby, Transport } from "./transport.js";
 
 const tickMs = 250; // between health checks of a quiet worker
 const silenceMs = 1250; // after which a worker is left for one that answers
@@ -34,7 +35,8 @@ interface Health {
 export class Workers {
   readonly #health = new Map<string, Health>(); // by origin
   readonly #writers = new Map<string, string>(); // by tenant
-  readonly #standbys = new Map<string, string[]>(); // by tenant
+  readonly #standbys = new Map<string, Standby[]>(); // by tenant. Each URL is an origin
+  readonly #origins = new Map<string, string | undefined>(); // by the URL that an answer named
   readonly #given: string[]; // the application's own URL first
   readonly #secure: boolean;
   readonly #transport: Transport;
@@ -58,7 +60,18 @@ export class Workers {
 
   /** Returns the tenant's standby in this zone, if its writer is in another. */
   borrowerOf(tenant: string, writer: string): string | undefined {
-    return this.#standbys.get(tenant)?.find((standby) => isNearer(this.#roundTripMs(standby), this.#roundTripMs(writer)) && this.#proven(standby));
+    return this.#standbys.get(tenant)?.find(({ url }) => isNearer(this.#roundTripMs(url), this.#roundTripMs(writer)) && this.#proven(url))?.url;
+  }
+
+  /** Returns the standbys that could confirm the writer's answers, the nearest first. */
+  witnessesOf(tenant: string, writer: string): Witness[] {
+    const witnesses = [];
+    for (const { url, replica } of this.#standbys.get(tenant) ?? []) {
+      if (!replica) continue;
+      const ms = this.#roundTripMs(url);
+      if (this.#proven(url)) witnesses.push({ origin: url, replica, ms, near: isNearer(ms, this.#roundTripMs(writer)) });
+    }
+    return witnesses.sort((a, b) => a.ms - b.ms);
   }
 
   /** Returns the application's own URL, or else another that hasn't failed, or else the one that failed longest ago. */
@@ -70,23 +83,30 @@ export class Workers {
     );
   }
 
-  /** Is {@link any} after a send that is in doubt. Others may have failed with its worker, so it prefers one that has been heard since. */
-  survivor(): string {
-    const all = [...this.#given, ...this.#health.keys()];
+  /**
+   * Is {@link any} after a send that is in doubt. Others may have failed with its worker, so it prefers one that has been heard since.
+   * The tenant's standbys come first, since each is either the next writer, or knows who is.
+   */
+  survivor(tenant: string): string {
+    const all = [...(this.#standbys.get(tenant) ?? []).map(({ url }) => url), ...this.#given, ...this.#health.keys()];
     return all.find((origin) => this.#heardWithin(origin, silenceMs - tickMs) && this.#usable(origin)) ?? this.any();
   }
 
   /** Notes the workers that an answer named, unless going there would give up TLS. */
-  learn(tenant: string, writerUrl: string | null, standbyUrls: string | null): void {
-    if (standbyUrls) {
-      const standbys = standbyUrls.split(" ").flatMap((url) => (URL.canParse(url) && this.#keepsTls(new URL(url)) ? [new URL(url).origin] : []));
+  learn(tenant: string, answer: Answer): void {
+    const named: Standby[] | undefined = answer.standbys?.length ? answer.standbys : answer.header("paddock-standby-urls")?.split(" ").map((url) => ({ url }));
+    if (named) {
+      const known = this.#standbys.get(tenant);
+      const standbys = named.flatMap((standby) => {
+        const url = this.#originOf(standby.url);
+        return url ? [{ ...known?.find((other) => other.url === url), ...standby, url }] : [];
+      });
       remember(this.#standbys, tenant, standbys);
     }
-    if (!writerUrl || !URL.canParse(writerUrl)) return;
-    const writer = new URL(writerUrl);
-    if (!this.#keepsTls(writer)) return;
-    remember(this.#writers, tenant, writer.origin);
-    if (this.#of(writer.origin).heardAt === -Infinity) this.#check(writer.origin);
+    const writer = this.#originOf(answer.header("paddock-writer-url") ?? "");
+    if (!writer) return;
+    remember(this.#writers, tenant, writer);
+    if (this.#of(writer).heardAt === -Infinity) this.#check(writer);
   }
 
   /** Forgets an origin that only an answer has named, if a given one can be asked instead, and says whether it did. */
@@ -106,11 +126,11 @@ export class Workers {
   }
 
   /** Sends once, and gives up if the worker falls silent, or if the answer stands still for `timeoutMs`. It gets `uploadMs` more to begin. */
-  send(send: Send, timeoutMs: number, uploadMs: number): Exchange {
+  send(send: Send, timeoutMs: number, uploadMs: number, transport = this.#transport): Exchange {
     const { origin } = send;
     const start = performance.now();
     let due = start + timeoutMs + uploadMs;
-    const exchange = this.#transport(send, () => {
+    const exchange = transport(send, () => {
       due = (this.#of(origin).heardAt = performance.now()) + timeoutMs;
     });
     let askedAt = start;
@@ -135,6 +155,11 @@ export class Workers {
     };
     exchange.answer.then(stop, stop);
     return exchange;
+  }
+
+  #originOf(url: string): string | undefined {
+    if (!this.#origins.has(url)) remember(this.#origins, url, URL.canParse(url) && this.#keepsTls(new URL(url)) ? new URL(url).origin : undefined);
+    return this.#origins.get(url);
   }
 
   #keepsTls(url: URL): boolean {

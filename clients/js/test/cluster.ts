@@ -5,6 +5,7 @@ export interface Tenant {
   url: string;
   authToken: string;
   writerUrl: string;
+  proxyToken: string;
   /** Kills the writer with SIGKILL, and starts it again. */
   killWriter(): Promise<void>;
   /** Stops the writer for long enough to lose its tenants. */
@@ -23,7 +24,7 @@ async function control(path: string): Promise<Response> {
 }
 
 export async function newTenant(): Promise<Tenant> {
-  const tenant = (await (await control("/tenant")).json()) as Pick<Tenant, "url" | "authToken" | "writerUrl">;
+  const tenant = (await (await control("/tenant")).json()) as Pick<Tenant, "url" | "authToken" | "writerUrl" | "proxyToken">;
   const order = (path: string) => async () => {
     await control(path);
   };

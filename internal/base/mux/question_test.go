@@ -18,7 +18,7 @@ func TestOneVerdictTellsAWorkersDistance(t *testing.T) {
 		defer near.Close()
 		worker := duplex.New(far, nil)
 		worker.Start(NewServer(worker, nil, func(_ lease.Condition, verdict func(bool)) { time.AfterFunc(roundTrip, func() { verdict(false) }) }))
-		c := NewClient(duplex.New(near, nil), 1, new(VerdictTimer))
+		c := NewClient(duplex.New(near, nil), 1, NewVerdictTimer())
 		time.Sleep(2 * resurveyAfter)
 		c.Distance(time.Now())
 		time.Sleep(2 * roundTrip)
@@ -34,7 +34,7 @@ func TestTheDistanceIsFollowedAmongQuestionsAboutTheDisk(t *testing.T) {
 		defer near.Close()
 		roundTrip, worker := 5*time.Millisecond, duplex.New(far, nil)
 		worker.Start(NewServer(worker, nil, func(_ lease.Condition, verdict func(bool)) { time.AfterFunc(roundTrip, func() { verdict(true) }) }))
-		c := NewClient(duplex.New(near, nil), 1, new(VerdictTimer))
+		c := NewClient(duplex.New(near, nil), 1, NewVerdictTimer())
 		for _, roundTrip = range []time.Duration{5 * time.Millisecond, time.Millisecond} {
 			for range resurveyEvery {
 				c.Ask(lease.Condition{Stored: lease.Pos{TXID: 1}}, time.Now())

@@ -2,31 +2,43 @@ package mux
 
 import (
 	"sync"
+	"time"
 
 	"paddock/internal/base/loop"
 )
 
-// A VerdictTimer gives up the late verdicts of all clients, with one timer on the loop. A busy proxy nearly always awaits
+// A VerdictTimer gives up the late verdicts of many clients, with one timer. A busy proxy nearly always awaits
 // some verdict, and one of Go's timers for each connection would wake two threads every few milliseconds.
 type VerdictTimer struct {
-	timer *loop.Timer
+	set func(after time.Duration)
 
 	mu      sync.Mutex
 	clients []*Client // to look at when the timer fires
 }
 
-// ProcessVerdictTimer returns the one VerdictTimer, which lasts as long as the loop.
-var ProcessVerdictTimer = sync.OnceValues(func() (v *VerdictTimer, err error) {
-	v = new(VerdictTimer)
-	v.timer, err = loop.NewTimer(v.look)
-	return v, err
+// NewVerdictTimer returns one for connections that goroutines drive. It holds nothing while no verdict is awaited.
+func NewVerdictTimer() *VerdictTimer {
+	v := new(VerdictTimer)
+	v.set = func(after time.Duration) { time.AfterFunc(after, v.look) }
+	return v
+}
+
+// LoopVerdictTimer returns the one for connections on the loop, which lasts as long as that.
+var LoopVerdictTimer = sync.OnceValues(func() (*VerdictTimer, error) {
+	v := new(VerdictTimer)
+	timer, err := loop.NewTimer(v.look)
+	if err != nil {
+		return nil, err
+	}
+	v.set = timer.Reset
+	return v, nil
 })
 
 func (v *VerdictTimer) add(c *Client) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.clients = append(v.clients, c); len(v.clients) == 1 {
-		v.timer.Reset(leastPatience)
+		v.set(leastPatience)
 	}
 }
 

@@ -3,6 +3,7 @@ package delivery
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"net/http/httptrace"
 	"time"
@@ -13,24 +14,42 @@ import (
 
 // A machine that loses power closes no connection, and may be answering health checks again within
 // seconds. Only a packet on the old connection then shows that its request is lost, and not running.
-var dialer = net.Dialer{
-	Timeout:         15 * time.Second,
-	KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second, Count: 15},
-}
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second, Count: 15}
+
+const dialTimeout = 15 * time.Second
 
 // dialSocket returns a connection whose close discards what it hasn't delivered. The kernel would otherwise go on
 // sending for minutes, and a BEGIN that arrived after a partition would hold the write turn for nobody.
-func dialSocket(ctx context.Context, address string) (net.Conn, error) {
-	socket, err := dialer.DialContext(ctx, "tcp", address)
-	if err == nil {
-		_ = socket.(*net.TCPConn).SetLinger(0) // it fails only if the connection has closed
+func (c Config) dialSocket(ctx context.Context, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	dial := c.Dial
+	if dial == nil {
+		dial = (&net.Dialer{KeepAlive: -1}).DialContext
+	}
+	socket, err := dial(ctx, "tcp", address)
+	if err != nil && !isDialError(err) {
+		err = &net.OpError{Op: "dial", Net: "tcp", Err: err}
+	}
+	if tcp, is := socket.(*net.TCPConn); is && err == nil {
+		// These fail only if the connection has closed.
+		_ = tcp.SetKeepAliveConfig(keepAlive)
+		_ = tcp.SetLinger(0)
 		breakAfter(socket, timing.DeadLink)
 	}
 	return socket, err
 }
 
+// isDialError says whether err shows that there was no connection, so that nothing was sent.
+func isDialError(err error) bool {
+	op, ok := errors.AsType[*net.OpError](err)
+	return ok && op.Op == "dial"
+}
+
 func breakAfter(socket net.Conn, limit time.Duration) {
-	rawconn.BreakAfter(socket.(*net.TCPConn), limit)
+	if tcp, is := socket.(*net.TCPConn); is {
+		rawconn.BreakAfter(tcp, limit)
+	}
 }
 
 // A webConn is a connection that net/http has.
@@ -39,8 +58,8 @@ type webConn struct {
 	socket net.Conn
 }
 
-func dial(ctx context.Context, _, address string) (net.Conn, error) {
-	socket, err := dialSocket(ctx, address)
+func (c Config) dial(ctx context.Context, _, address string) (net.Conn, error) {
+	socket, err := c.dialSocket(ctx, address)
 	if err != nil {
 		return nil, err
 	}

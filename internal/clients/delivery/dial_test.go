@@ -27,7 +27,7 @@ func TestAClosedConnectionDeliversNothingMore(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer worker.Close()
-	conn, err := dialSocket(t.Context(), worker.Addr().String())
+	conn, err := Config{}.dialSocket(t.Context(), worker.Addr().String())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -55,7 +55,7 @@ func TestOnlyWhatCanBeSentAgainLeavesADeadConnectionEarly(t *testing.T) {
 	s, _ := New(Config{URLs: []string{worker.URL}, TLS: worker.Client().Transport.(*http.Transport).TLSClientConfig, ShareAt: 100})
 	defer s.Close()
 	s.http.Transport.(*http.Transport).DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := dial(ctx, network, address)
+		conn, err := Config{}.dial(ctx, network, address)
 		if err == nil { // a second descriptor stays readable if net/http closes the first
 			web := conn.(*webConn)
 			file, _ := web.socket.(*net.TCPConn).File()
@@ -119,7 +119,7 @@ func TestAResendAfterATimeoutTakesANewConnection(t *testing.T) {
 	s, _ := New(Config{URLs: []string{worker.URL}, ShareAt: 100, MaxConns: 16, RetryFor: time.Minute})
 	defer s.Close()
 	s.http.Transport.(*http.Transport).DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := dial(ctx, network, address)
+		conn, err := Config{}.dial(ctx, network, address)
 		if err != nil || forgot.Load() {
 			return conn, err
 		}

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 
 	"paddock/api"
@@ -25,8 +24,7 @@ func broken(err error) *failure {
 	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
 		return &failure{err: err, transient: true, untrusted: true}
 	}
-	op, ok := errors.AsType[*net.OpError](err)
-	return &failure{err: err, transient: true, inDoubt: (!ok || op.Op != "dial") && !errors.Is(err, errNoConn)}
+	return &failure{err: err, transient: true, inDoubt: !isDialError(err) && !errors.Is(err, errNoConn)}
 }
 
 // workersRefusal returns the refusal in a reply, or nil if Paddock didn't make it. Gateways have JSON

@@ -53,11 +53,14 @@ type Request struct {
 	// Of SQL.
 	Tenant     string         // "" for the token's
 	SQL        sqlcall.Header // of Body
-	Writer     string         // the URL to try first, if known
-	Lease      uint64         // the tenant's, in an earlier answer; 0 if there was none
-	Standbys   Standbys       // as an earlier request was left with them
 	Key, Stamp string         // the caller's. Without a key, the Sender makes both.
 	Tag        trace.Tag      // with no id, each attempt gets its own from its worker
+
+	// The route to try first. SQL that comes with no Writer gets the one that its tenant's last answer had.
+	Writer   string // a URL
+	Lease    uint64 // 0 if there was no answer yet
+	Standbys Standbys
+
 	// Patience, unless it is 0, is how long an attempt may be kept waiting. With KeepPromise, they all share that.
 	Patience time.Duration
 
@@ -79,6 +82,7 @@ type Request struct {
 	Lent     bool // net/http has had Body, and may go on reading it, so its memory must not be used again
 
 	head      headStart
+	recalled  route
 	began     time.Time     // and later by the time for which failed attempts have run
 	ran       time.Duration // the SQL of the last attempt, as far as is known
 	reruns    timing.Reruns

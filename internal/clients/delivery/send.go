@@ -65,16 +65,24 @@ func (s *Sender) correctClock(r *Request, reply Reply) bool {
 // Send makes attempts until one succeeds, one fails for good, or time runs out. With a refusal's
 // error it also returns that refusal's reply.
 func (s *Sender) Send(ctx context.Context, r *Request) (Reply, error) {
-	r.Arrived = time.Now()
-	r.began = r.Arrived
+	s.receive(r)
 	return s.send(ctx, r)
 }
 
-func (s *Sender) send(ctx context.Context, r *Request) (Reply, error) {
+func (s *Sender) receive(r *Request) {
+	r.Arrived = time.Now()
+	r.began = r.Arrived
+	s.recallRoute(r)
+}
+
+func (s *Sender) send(ctx context.Context, r *Request) (reply Reply, err error) {
 	if r.mayReachNamesake() {
-		return s.sendToOneTenant(ctx, r)
+		reply, err = s.sendToOneTenant(ctx, r)
+	} else {
+		reply, err = s.retry(ctx, r)
 	}
-	return s.retry(ctx, r)
+	s.learnRoute(r, &reply, err)
+	return reply, err
 }
 
 func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {

@@ -12,13 +12,14 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/url"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"paddock/api"
+	"paddock/internal/base/hint"
 	"paddock/internal/base/mux"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/search"
@@ -44,9 +45,10 @@ type Config struct {
 	KeepPromise bool
 	// OnLoop has the process's loop drive the shared connections, as suits a program whose clients are served there too.
 	OnLoop bool
-	// ProxyToken, if set, lets the Sender confirm leases itself. Distrusted must then be set too, and hears of each worker that refuses it.
+	// ProxyToken, if set, lets the Sender confirm leases itself.
 	ProxyToken string
-	Distrusted func(workerURL string, why api.Code)
+	Logger     *slog.Logger // hears of each worker that refuses that token; nil for the default
+	Dial       picker.Dial  // nil for TCP
 }
 
 // A Sender talks to one cluster. It is safe for concurrent use.
@@ -56,14 +58,15 @@ type Sender struct {
 	spare        *http.Client // has no bound on its connections
 	conns        sync.Map     // *conns, by worker
 	ways         sync.Map     // *ways, by worker
+	routes       *hint.Cache[TenantKey, route]
 	keyPrefix    string
 	keys         atomic.Uint64 // that it has made
 	backlog      backlog
 	searches     *search.Table[string, whereabouts] // by [Request.owner]
 	answered     *pace.RecentTenants
 	workers      *picker.Picker
-	verdictTimer *mux.VerdictTimer // nil without a proxy's token
-	skewMS       atomic.Int64      // the cluster's clock minus ours, learned from a refused stamp
+	verdictTimer *mux.VerdictTimer
+	skewMS       atomic.Int64 // the cluster's clock minus ours, learned from a refused stamp
 }
 
 // New returns a Sender. It makes no connection yet.
@@ -77,24 +80,24 @@ func New(config Config) (*Sender, error) {
 			return nil, fmt.Errorf("%q is not a worker's URL: write it like http://127.0.0.1:7400", text)
 		}
 	}
-	var verdictTimer *mux.VerdictTimer
-	if config.ProxyToken != "" {
+	verdictTimer := mux.NewVerdictTimer()
+	if config.OnLoop {
 		var err error
-		if verdictTimer, err = mux.ProcessVerdictTimer(); err != nil {
+		if verdictTimer, err = mux.LoopVerdictTimer(); err != nil {
 			return nil, err
 		}
 	}
 	return &Sender{
 		backlog: backlog{tallies: pace.NewTallies(1 << 15)}, searches: search.New[string, whereabouts](search.RealTime(searchPauses)),
-		config: config, http: config.newHTTP(max(config.MaxConns, 2)), spare: config.newHTTP(0), workers: picker.New(config.URLs, config.TLS),
-		keyPrefix: rand.Text(), answered: pace.NewRecentTenants(atWorkFor), verdictTimer: verdictTimer,
+		config: config, http: config.newHTTP(max(config.MaxConns, 2)), spare: config.newHTTP(0), workers: picker.New(config.URLs, config.TLS, config.Dial),
+		keyPrefix: rand.Text(), answered: pace.NewRecentTenants(atWorkFor), verdictTimer: verdictTimer, routes: hint.New[TenantKey, route](maxRoutes),
 	}, nil
 }
 
 func (c Config) newHTTP(maxConns int) *http.Client {
 	return &http.Client{
 		Transport: &http.Transport{
-			DialContext:         dial,
+			DialContext:         c.dial,
 			TLSClientConfig:     c.TLS,
 			MaxIdleConnsPerHost: max(c.MaxConns, 2),
 			MaxConnsPerHost:     maxConns,

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/url"
@@ -159,13 +160,14 @@ func (s *Sender) upgrade(workerURL, token string) *mux.Client {
 	}
 	standing := granted.Get(mux.HeaderProxy)
 	var verdictTimer *mux.VerdictTimer
-	if standing == mux.Trusted {
+	if s.config.ProxyToken != "" && standing == mux.Trusted {
 		verdictTimer = s.verdictTimer
 	}
 	conn := mux.NewClient(duplex.New(stream, socket), max(s.config.MaxConns, 2), verdictTimer)
 	conn.Timed = granted.Get("Upgrade") == mux.Protocol
 	if s.config.ProxyToken != "" && !conn.Trusted() {
-		s.config.Distrusted(workerURL, api.Code(standing))
+		cmp.Or(s.config.Logger, slog.Default()).Warn(
+			"a worker refuses the proxy's token, so reads take longer: it needs a named token with the scope proxy", "worker", workerURL, "code", standing)
 		time.AfterFunc(askTrustEvery, conn.Retire)
 	}
 	return conn
@@ -173,7 +175,7 @@ func (s *Sender) upgrade(workerURL, token string) *mux.Client {
 
 // connect returns a stream to a worker, and its socket if that is on the loop.
 func (s *Sender) connect(ctx context.Context, to *url.URL) (stream net.Conn, socket *loop.Socket, err error) {
-	stream, err = dialSocket(ctx, net.JoinHostPort(to.Hostname(), cmp.Or(to.Port(), to.Scheme)))
+	stream, err = s.config.dialSocket(ctx, net.JoinHostPort(to.Hostname(), cmp.Or(to.Port(), to.Scheme)))
 	if err == nil && s.config.OnLoop {
 		socket, err = loop.Adopt(stream)
 		stream = socket

@@ -17,9 +17,7 @@ type Recipient interface{ Delivered(Reply, error) }
 // Start is [Sender.Send] for SQL, but never blocks. Usually the first attempt goes straight to a shared connection, and is answered
 // there, so that no goroutine is needed. In any other case one takes over, from wherever the request has got to.
 func (s *Sender) Start(ctx context.Context, r *Request, to Recipient) {
-	r.Arrived = time.Now()
-	r.began = r.Arrived
-	if r.mayReachNamesake() {
+	if s.receive(r); r.mayReachNamesake() {
 		go func() { to.Delivered(s.send(ctx, r)) }()
 		return
 	}
@@ -93,4 +91,4 @@ func (h *headStart) proceed(ready bool) {
 	}
 }
 
-func (h *headStart) finish() { h.recipient.Delivered(h.sender.retry(h.ctx, h.request)) }
+func (h *headStart) finish() { h.recipient.Delivered(h.sender.send(h.ctx, h.request)) }

@@ -15,6 +15,7 @@ import (
 	"context"
 	"crypto/tls"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
@@ -57,9 +58,12 @@ type Picker struct {
 	nextTick atomic.Pointer[chan struct{}]
 }
 
+// A Dial makes a connection, as [net.Dialer.DialContext] does. Nil stands for that.
+type Dial = func(ctx context.Context, network, address string) (net.Conn, error)
+
 // New returns a Picker over at least one URL.
-func New(urls []string, config *tls.Config) *Picker {
-	p := &Picker{checks: &http.Client{Transport: &http.Transport{TLSClientConfig: config, IdleConnTimeout: time.Minute}}}
+func New(urls []string, config *tls.Config, dial Dial) *Picker {
+	p := &Picker{checks: &http.Client{Transport: &http.Transport{DialContext: dial, TLSClientConfig: config, IdleConnTimeout: time.Minute}}}
 	p.health, p.epoch = health.New("", nil), time.Now()
 	p.suspicions, p.inquiries = rate.NewLimiter(suspicionRate, suspicionRate), rate.NewLimiter(suspicionRate, suspicionRate)
 	for _, url := range urls {

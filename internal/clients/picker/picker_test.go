@@ -12,7 +12,7 @@ func TestAWriterWithoutTLSIsNotPreferredToWorkersWithIt(t *testing.T) {
 		{[]string{"https://a"}, "https://w", "https://w"},
 		{[]string{"https://a", "http://b"}, "http://w", "http://w"},
 	} {
-		if got := New(c.given, nil).Pick(c.writer).URL; got != c.want {
+		if got := New(c.given, nil, nil).Pick(c.writer).URL; got != c.want {
 			t.Errorf("given %q, with the writer %s, it picks %s", c.given, c.writer, got)
 		}
 	}

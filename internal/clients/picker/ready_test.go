@@ -16,7 +16,7 @@ func TestAWorkerThatIsNotReadyIsAvoidedUntilItIs(t *testing.T) {
 	defer slow.Close()
 	well := httptest.NewServer(http.NotFoundHandler())
 	defer well.Close()
-	p := New([]string{slow.URL, well.URL}, nil)
+	p := New([]string{slow.URL, well.URL}, nil, nil)
 	defer p.Close()
 	await := func(want string) {
 		t.Helper()
@@ -43,7 +43,7 @@ func TestAWorkerThatCrawlsIsLeftOnAnothersWord(t *testing.T) {
 		}
 	}))
 	defer well.Close()
-	p := New([]string{sick.URL, well.URL}, nil)
+	p := New([]string{sick.URL, well.URL}, nil, nil)
 	defer p.Close()
 	serving := func(_ context.Context, w *Worker) bool { w.Served(); return true }
 	crawls.Store(true)

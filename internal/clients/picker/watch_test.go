@@ -22,7 +22,7 @@ import (
 
 func TestTheFirstAnswerAfterASharedStallAbandonsNobody(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := New([]string{"first", "second"}, nil)
+		p := New([]string{"first", "second"}, nil, nil)
 		first, second := p.given[0], p.given[1]
 		first.checking.Store(true) // so that neither is dialled
 		second.checking.Store(true)
@@ -42,7 +42,7 @@ func TestTheFirstAnswerAfterASharedStallAbandonsNobody(t *testing.T) {
 // onFakeTime gives test workers that are never dialled.
 func onFakeTime(t *testing.T, workers int, test func(*testing.T, *Picker)) {
 	synctest.Test(t, func(t *testing.T) {
-		p := New(strings.Split("abcdefgh"[:workers], ""), nil)
+		p := New(strings.Split("abcdefgh"[:workers], ""), nil, nil)
 		for _, w := range p.given {
 			w.checking.Store(true)
 			w.askingReady.Store(true)
@@ -177,7 +177,7 @@ func TestACheckThatSucceedsOnANewConnectionShowsAReboot(t *testing.T) {
 		}
 	}))
 	defer server.Close()
-	w := New([]string{server.URL}, nil).given[0]
+	w := New([]string{server.URL}, nil, nil).given[0]
 	for i, want := range []bool{false, false, true} {
 		if status := w.head("/healthz"); status != http.StatusOK || w.mayHaveRebooted(time.Hour) != want {
 			t.Errorf("check %d gave %d, and a reboot is not %v", i, status, want)

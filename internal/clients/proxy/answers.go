@@ -11,6 +11,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/fsutil"
 	"paddock/internal/base/hrana"
+	"paddock/internal/clients/delivery"
 )
 
 // A shared connection can't be held up for one slow client, and an answer that is cut short must be asked for again.
@@ -34,18 +35,18 @@ type answers struct {
 
 	mu      sync.Mutex
 	disk    int64 // what is left
-	spooled map[tenantKey]int64
+	spooled map[delivery.TenantKey]int64
 	inUse   atomic.Bool // spooled isn't empty
 }
 
 func newAnswers(memory int64, dir string, disk int64) *answers {
-	a := &answers{dir: dir, disk: disk, spooled: map[tenantKey]int64{}}
+	a := &answers{dir: dir, disk: disk, spooled: map[delivery.TenantKey]int64{}}
 	a.memory.Store(memory)
 	return a
 }
 
 // check refuses a tenant that holds more of the disk than it leaves free. Its requests that are under way may take the rest.
-func (a *answers) check(tenant tenantKey) error {
+func (a *answers) check(tenant delivery.TenantKey) error {
 	if !a.inUse.Load() {
 		return nil
 	}
@@ -58,7 +59,7 @@ func (a *answers) check(tenant tenantKey) error {
 }
 
 // spool changes what a tenant holds of the disk, unless it would leave a third as much free.
-func (a *answers) spool(tenant tenantKey, bytes int64) bool {
+func (a *answers) spool(tenant delivery.TenantKey, bytes int64) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	held := a.spooled[tenant] + bytes
@@ -75,7 +76,7 @@ func (a *answers) spool(tenant tenantKey, bytes int64) bool {
 // A tail is all of an answer but its beginning. It implements [delivery.Tail].
 type tail struct {
 	*answers
-	tenant tenantKey
+	tenant delivery.TenantKey
 
 	pieces           net.Buffers
 	file             *fsutil.TempFile // has what follows those

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strings"
 	"sync"
 
 	"paddock/api"
@@ -21,8 +20,6 @@ import (
 type clientCall struct {
 	delivery.Request
 	proxy      *Proxy
-	tenant     tenantKey
-	known      route
 	sentBefore bool // the client has given it a key
 	rest       tail
 	to         mux.Answerer
@@ -34,12 +31,7 @@ func (p *Proxy) prepare(e *clientCall, in mux.Request[[]byte]) {
 	if e.Tenant = string(in.Tenant); in.Cursor {
 		e.Kind = delivery.Cursor
 	}
-	if e.tenant.name, _, _ = strings.Cut(e.Tenant, api.LeaseSeparator); e.tenant.name == "" {
-		e.tenant.token = e.Token
-	}
-	e.known, _ = p.routes.Get(e.tenant)
-	e.Writer, e.Lease, e.Standbys = e.known.writerURL, e.known.lease, e.known.standbys
-	e.rest, e.Tail = tail{answers: p.answers, tenant: e.tenant}, &e.rest
+	e.rest, e.Tail = tail{answers: p.answers, tenant: e.TenantKey()}, &e.rest
 }
 
 // check says why a request that has been read isn't to be passed on.
@@ -49,7 +41,7 @@ func (e *clientCall) check(from httpconn.Peer) error {
 	if e.sentBefore && from.HungUp() {
 		return api.Errorf(api.Unavailable, "the client has closed its connection, so this send wasn't passed on")
 	}
-	if err := e.proxy.answers.check(e.tenant); err != nil && !e.SQL.InTransaction() {
+	if err := e.proxy.answers.check(e.rest.tenant); err != nil && !e.SQL.InTransaction() {
 		return err
 	}
 	return nil
@@ -60,18 +52,12 @@ func (e *clientCall) settle(reply *delivery.Reply, err error) error {
 	e.proxy.metrics.observe(&e.Request)
 	switch {
 	case err != nil:
-		if e.Upload != nil && e.known.writerURL != "" { // it had one attempt, perhaps at an address that has changed hands
-			e.proxy.routes.Put(e.tenant, route{lease: e.known.lease})
-		}
 		e.rest.Reset()
 		return err
 	case e.rest.dropped:
 		return fmt.Errorf("%w: %w", delivery.ErrOutcomeUnknown, errDropped)
 	case e.rest.size() > 0:
 		reply.Stream, reply.Length = e.rest.after(reply.Body), int64(len(reply.Body))+e.rest.size()
-	}
-	if now := (route{reply.WriterURL, reply.Lease, e.Standbys}); reply.Writer != "" && now != e.known {
-		e.proxy.routes.Put(e.tenant, now)
 	}
 	reply.ID = e.Tag.ID
 	reply.WriterURL, reply.StandbyURLs = "", "" // so that a client that would go there stays with the proxy

@@ -16,7 +16,6 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"paddock/api"
-	"paddock/internal/base/hint"
 	"paddock/internal/base/httpconn"
 	"paddock/internal/base/mux"
 	"paddock/internal/base/room"
@@ -27,8 +26,7 @@ import (
 const (
 	retryFor   = timing.Hold - timing.Silence/2 // a later attempt could do little
 	maxConns   = 1024                           // to each worker
-	maxRoutes  = 1 << 18
-	bodyMemory = 256 << 20 // for the large requests that are kept to be sent again
+	bodyMemory = 256 << 20                      // for the large requests that are kept to be sent again
 	readyWait  = time.Second
 	stopWait   = 45 * time.Second // more than a request's default limit on SQL time
 	// @libsql/client changes sockets by itself, with no error, at its first call after a socket's first minute.
@@ -64,22 +62,11 @@ type Proxy struct {
 	site     httpconn.Site
 	sender   *delivery.Sender
 	workers  []string
-	routes   *hint.Cache[tenantKey, route]
 	bodyRoom atomic.Int64 // what is left of bodyMemory
 	answers  *answers
 	metrics  *metrics
 	port     func() Port
 	running  context.Context // until it is told to stop, which ends the change feeds
-}
-
-// A tenantKey stands for a tenant: by its name, or by the token if the path has none.
-type tenantKey struct{ name, token string }
-
-// A route is what the tenant's last answer said of it.
-type route struct {
-	writerURL string
-	lease     uint64
-	standbys  delivery.Standbys
 }
 
 // New returns a proxy that isn't listening yet.
@@ -90,14 +77,12 @@ func New(config Config) (*Proxy, error) {
 	}
 	sender, err := delivery.New(delivery.Config{
 		URLs: config.Workers, TLS: config.WorkerTLS, RetryFor: retryFor, MaxConns: maxConns, ShareAt: 1, PassOverload: true, KeepPromise: true, OnLoop: true,
-		ProxyToken: config.Token, Distrusted: func(worker string, why api.Code) {
-			config.Logger.Warn("a worker refuses the proxy's token, so reads take longer: it needs a named token with the scope proxy", "worker", worker, "code", why)
-		},
+		ProxyToken: config.Token, Logger: config.Logger,
 	})
 	if err != nil {
 		return nil, err
 	}
-	p := &Proxy{site: site, port: config.Port, sender: sender, workers: config.Workers, routes: hint.New[tenantKey, route](maxRoutes), metrics: newMetrics(config.Metrics)}
+	p := &Proxy{site: site, port: config.Port, sender: sender, workers: config.Workers, metrics: newMetrics(config.Metrics)}
 	p.bodyRoom.Store(bodyMemory)
 	p.answers = newAnswers(answerMemory, os.TempDir(), min(room.FreeIn(os.TempDir())/4, maxSpool))
 	p.server = httpconn.NewServer(httpconn.Config{Handle: p.dispatch, Refuse: p.refuse, Start: p.start, TLS: config.TLS, Logger: config.Logger})

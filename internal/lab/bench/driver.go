@@ -105,14 +105,15 @@ func RandomAccount() int64 { return 1 + rand.Int64N(ledger.Accounts) }
 // outcome files a request under the writer that the tenant had before, and notes the one it has now.
 func (t *Tenant) outcome(err error, before, now string) load.Outcome {
 	if now != before {
-		t.noteWriter([]byte(now))
+		t.NoteWriter([]byte(now))
 	}
 	o := Failure(err)
 	o.Writer = cmp.Or(before, now)
 	return o
 }
 
-func (t *Tenant) noteWriter(name []byte) {
+// NoteWriter takes the name of the writer that an answer came from, if it has one.
+func (t *Tenant) NoteWriter(name []byte) {
 	if len(name) == 0 || string(name) == t.Writer() {
 		return
 	}

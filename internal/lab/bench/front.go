@@ -87,7 +87,7 @@ func call[T any](f *Front, t *Tenant, encode func([]byte) []byte, decode func([]
 	case err != nil:
 		return none, fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err)
 	case answer.StatusCode() == http.StatusOK:
-		t.noteWriter(answer.Header.Peek(api.HeaderWriter))
+		t.NoteWriter(answer.Header.Peek(api.HeaderWriter))
 		return decode(answer.Body())
 	case answer.StatusCode() == http.StatusGatewayTimeout:
 		return none, fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, refusal(answer))

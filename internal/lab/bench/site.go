@@ -15,6 +15,7 @@ import (
 	"paddock/api"
 	"paddock/client"
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/lab/zones"
 )
 
 // retentionS is short, so that a run of minutes includes the expiry of history.
@@ -136,6 +137,14 @@ func (s *Site) Avoid(workerURL string) (err error) {
 	s.Admin, err = client.New(s.config)
 	return err
 }
+
+// ClientIn returns a Go client whose connections start in a zone. It has the proxies' token, and no other.
+func (s *Site) ClientIn(zone zones.Zone) (*client.Client, error) {
+	return client.New(client.Config{URLs: s.config.URLs, TLS: s.config.TLS, ProxyToken: s.ProxyToken, Dial: zone.Dial})
+}
+
+// WorkerURL returns the first worker's.
+func (s *Site) WorkerURL() string { return s.config.URLs[0] }
 
 // startProxy starts the site's proxy, unless it has one. With a cluster of the benchmark's own, that runs on the servers' cores.
 func (s *Site) startProxy() (err error) {

@@ -34,7 +34,7 @@ type stock struct {
 }
 
 func newStock(config client.Config, via Via) (*stock, error) {
-	s := &stock{via: via, workers: picker.New(config.URLs, config.TLS), pools: map[*picker.Worker]*connPool{}}
+	s := &stock{via: via, workers: picker.New(config.URLs, config.TLS, nil), pools: map[*picker.Worker]*connPool{}}
 	var urls []string
 	for _, url := range config.URLs {
 		worker := s.workers.Worker(url)

@@ -121,7 +121,7 @@ func (l *local) Query(t *Tenant) ledger.Query { return queryBy(l, t) }
 
 func (*local) Zone(*Tenant) (int, bool)               { return 0, false }
 func (*local) Stored(context.Context) (int64, error)  { return 0, nil }
-func (*local) Address(*Tenant) (url, token string)    { return "", "" }
+func (*local) Address(*Tenant) Address                { return Address{} }
 func (*local) CPU(context.Context) (bench.CPU, error) { return bench.CPU{}, nil }
 
 // send sends the work until so many requests have been answered.

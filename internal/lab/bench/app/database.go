@@ -24,13 +24,20 @@ type Database interface {
 	// Query returns an audit's way to read the tenant.
 	Query(t *Tenant) ledger.Query
 	// Address says how a program in zone 0 reaches the tenant.
-	Address(t *Tenant) (url, token string)
+	Address(t *Tenant) Address
 	// Zone returns that of the server which writes the tenant, if it is known.
 	Zone(t *Tenant) (zone int, known bool)
 	// Stored returns how many bytes of history it has made so far, from which a past state can be restored.
 	Stored(context.Context) (int64, error)
 	// CPU returns what all its servers have used so far.
 	CPU(context.Context) (bench.CPU, error)
+}
+
+// An Address is what a program needs in order to reach a tenant. Only Paddock has tokens.
+type Address struct {
+	URL        string `json:"url"`
+	Token      string `json:"token"`
+	ProxyToken string `json:"proxyToken,omitempty"` // if there is no proxy
 }
 
 // A Transaction makes a round trip for each call. The first takes the BEGIN along.

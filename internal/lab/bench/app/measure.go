@@ -104,7 +104,7 @@ func (m *meter) read(ctx context.Context) (u usage, _ error) {
 	u.stored, errs[0] = m.db.Stored(ctx)
 	u.carried, errs[1] = m.network.Carried()
 	u.servers, errs[2] = m.db.CPU(ctx)
-	if db, is := m.db.(paddock); is {
+	if db, is := m.db.(interface{ Borrowed(context.Context) int64 }); is {
 		u.borrowed = db.Borrowed(ctx)
 	}
 	u.client, u.relay, u.requests, u.conflicts = OwnCPU(), m.network.RelayCPU(), m.requests.Load(), m.conflicts.Load()

@@ -40,8 +40,7 @@ type (
 		Callers  []nodeCaller `json:"callers"`
 	}
 	nodeCaller struct {
-		URL      string                 `json:"url"`
-		Token    string                 `json:"token"`
+		Address
 		Tenant   int64                  `json:"tenant"`
 		FirstRef string                 `json:"firstRef"`
 		Balances [ledger.Accounts]int64 `json:"balances"`
@@ -65,9 +64,8 @@ func (p Plan) measureNode(ctx context.Context, m *meter, l Load) (Figures, error
 		if err != nil {
 			return Figures{}, err
 		}
-		url, token := m.db.Address(t)
 		first = append(first, t.Book.Next())
-		job.Callers = append(job.Callers, nodeCaller{url, token, t.Number, first[i].Ref, balances})
+		job.Callers = append(job.Callers, nodeCaller{m.db.Address(t), t.Number, first[i].Ref, balances})
 	}
 	used, outcome, err := p.runNode(ctx, m, job)
 	if err != nil {

@@ -92,8 +92,8 @@ func (p paddock) Zone(t *Tenant) (int, bool) { return p.ZoneOf(t.remote.Writer()
 
 func (p paddock) Query(t *Tenant) ledger.Query { return p.Site.Query(t.remote) }
 
-func (p paddock) Address(t *Tenant) (url, token string) {
-	return p.Fronts[0].URL + "/db/" + t.name + "/", t.remote.Token()
+func (p paddock) Address(t *Tenant) Address {
+	return Address{URL: p.Fronts[0].URL + "/db/" + t.name + "/", Token: t.remote.Token()}
 }
 
 type paddockTransaction struct{ tx *bench.Transaction }

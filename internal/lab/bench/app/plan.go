@@ -64,6 +64,7 @@ type Plan struct {
 	RoundTrip  time.Duration // between zones
 	Concurrent bool          // Paddock's tenants have concurrent transactions
 	OneWriter  bool          // one of Paddock's workers writes all tenants, as PostgreSQL's primary does
+	Direct     bool          // Paddock's clients use no proxy
 	NodeDir    string        // holds the program for Node.js
 	Roll       bench.Roll    // to make during the load, if it names a program
 
@@ -150,6 +151,14 @@ func (p Plan) RunOn(ctx context.Context, d *bench.Deployment, network *bench.Net
 	db, err := OnPaddock(ctx, d, tenants, p.Concurrent)
 	if err != nil {
 		return Report{}, err
+	}
+	if p.Direct {
+		direct, err := paddock{d}.withNoProxy(network)
+		if err != nil {
+			return Report{}, err
+		}
+		defer direct.close()
+		db = direct
 	}
 	if p.OneWriter {
 		if err := d.Gather(ctx, Remotes(tenants)); err != nil {

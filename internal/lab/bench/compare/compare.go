@@ -21,6 +21,7 @@ const (
 	Postgres = "postgres"
 	Pooled   = "pgbouncer" // PostgreSQL behind that
 	Paddock  = "paddock"
+	Direct   = "direct" // Paddock with no proxy
 )
 
 // Config says what to compare.
@@ -40,8 +41,8 @@ func (c Config) validate() error {
 			err = c.postgresFor(system).Check()
 		case strings.Contains(system, "/"):
 			_, err = exec.LookPath(system)
-		case system != Paddock:
-			err = fmt.Errorf("there is no system %q: give %s, %s, %s, or the path of a build, such as ./paddock-0.3.0", system, Postgres, Pooled, Paddock)
+		case system != Paddock && system != Direct:
+			err = fmt.Errorf("there is no system %q: give %s, %s, %s, %s, or the path of a build, such as ./paddock-0.3.0", system, Postgres, Pooled, Paddock, Direct)
 		}
 		if err != nil {
 			return err
@@ -78,7 +79,7 @@ func (c Config) run(ctx context.Context, lab bench.Lab, system string) (app.Repo
 	if system == Postgres || system == Pooled {
 		return c.postgresFor(system).Run(ctx, lab, c.Plan, c.PostgresConns)
 	}
-	if system != Paddock {
+	if c.Direct = system == Direct; !c.Direct && system != Paddock {
 		lab.Cluster.Binary = system
 	}
 	return c.RunIn(ctx, lab)

@@ -104,7 +104,7 @@ func (db *database) Query(t *app.Tenant) ledger.Query {
 	}
 }
 
-func (db *database) Address(*app.Tenant) (url, token string) { return db.urlFrom(0), "" }
+func (db *database) Address(*app.Tenant) app.Address { return app.Address{URL: db.urlFrom(0)} }
 
 func (db *database) Zone(*app.Tenant) (int, bool) { return 0, true }
 
