@@ -51,12 +51,14 @@ type AuditEvent struct {
 	Count  int       `json:"count"`
 	Worker string    `json:"worker"`
 	// Token is "admin", "monitoring", "named:NAME", "tenant:NAME", or "none" if it was missing or not valid.
-	Token  string `json:"token"`
-	From   string `json:"from"`   // the address that the worker saw, without its port
-	Action string `json:"action"` // a method and a path, or "SQL"
-	Tenant string `json:"tenant,omitempty"`
-	Detail string `json:"detail,omitempty"` // the start of the call's JSON, or of the statements without their values
-	Status int    `json:"status"`
+	Token   string `json:"token"`
+	Subject string `json:"subject,omitempty"` // of the token
+	User    string `json:"user,omitempty"`    // as in [Author]
+	From    string `json:"from"`              // the address that the worker saw, without its port. A change of schema has none
+	Action  string `json:"action"`            // a method and a path, "SQL", or "SCHEMA" for a commit that changes one
+	Tenant  string `json:"tenant,omitempty"`
+	Detail  string `json:"detail,omitempty"` // the start of the call's JSON, or of the statements without their values
+	Status  int    `json:"status"`
 	// RequestIDs has the HeaderRequestID of each of the first 16, with spaces between them.
 	RequestIDs string `json:"request_ids,omitempty"`
 }

@@ -23,6 +23,8 @@ const (
 	// HeaderClock has a reading of the caller's clock, taken as it sends an SQL request. It lets a transaction's
 	// statements be answered with no trip to a standby: see docs/internals/client-protocol.md.
 	HeaderClock = "Paddock-Clock"
+	// HeaderUser names the person for whom an application sends SQL. A commit records it as that application's claim.
+	HeaderUser = "Paddock-User"
 	// HeaderBorrow says that an SQL request may begin a transaction, whose next requests would come to the same worker. If that is
 	// a standby, it may then run them itself.
 	HeaderBorrow = "Paddock-Borrow"

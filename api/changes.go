@@ -51,6 +51,8 @@ type Change struct {
 	Cursor     string    `json:"cursor,omitempty"`      // resumes after this commit or position
 	Behind     bool      `json:"behind,omitempty"`      // the answer ends at this position, though there is more
 
+	Author // of a begin, unless it is a snapshot's
+
 	Kind    string   `json:"kind,omitempty"` // table, index, view or trigger
 	Name    string   `json:"name,omitempty"`
 	Table   string   `json:"table,omitempty"` // that the row or the object belongs to
@@ -65,6 +67,14 @@ type Change struct {
 
 	Code    Code   `json:"code,omitempty"`
 	Message string `json:"message,omitempty"`
+}
+
+// An Author says who made a commit.
+type Author struct {
+	// Token is "admin", "named:NAME", or "paddock" for a migration or a repair. It is empty for one of the tenant's own.
+	Token   string `json:"token,omitempty"`
+	Subject string `json:"subject,omitempty"` // of the token
+	User    string `json:"user,omitempty"`    // as the sender claimed it, in [HeaderUser]
 }
 
 // A Row has one of the [Values] for each column's name.

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"unicode"
 
+	"paddock/api"
 	"paddock/internal/base/hrana"
 	"paddock/internal/clients/delivery"
 )
@@ -89,6 +90,13 @@ func (db *DB) Batch(ctx context.Context, statements ...Statement) ([]Result, err
 
 type keyInContext struct{}
 
+type userInContext struct{}
+
+// WithUser names the person for whom calls are made. Each commit records the name of the call that makes it, and the change feed shows that.
+func WithUser(ctx context.Context, name string) context.Context {
+	return context.WithValue(ctx, userInContext{}, name)
+}
+
 // WithKey makes one call on a [DB], [DB.Transact] included, or one [Tx.Commit], use key in place of
 // a key of the client's own. For 24 hours the same call with the same key, from any process, is not run again, and gets
 // the first answer back. A key has up to 128 bytes, no control character, and no space at either end.
@@ -121,12 +129,18 @@ func (db *DB) send(ctx context.Context, start opening, baton string, requests ..
 }
 
 func (db *DB) deliver(ctx context.Context, kind delivery.Kind, body []byte) (delivery.Reply, error) {
+	user, _ := ctx.Value(userInContext{}).(string)
+	if user != "" {
+		if err := api.CheckSubject("a user's name", user); err != nil {
+			return delivery.Reply{}, err
+		}
+	}
 	key := keyOf(ctx)
 	if strings.Trim(key, " ") != key || strings.ContainsFunc(key, unicode.IsControl) {
 		return delivery.Reply{}, fmt.Errorf("%w: %q", errBadKey, key) // it wouldn't arrive the same by every way
 	}
 	return db.client.sender.Send(ctx, &delivery.Request{
-		Kind: kind, Method: http.MethodPost, Tenant: db.tenant, Token: db.token, Key: key, Tag: tagOf(ctx),
+		Kind: kind, Method: http.MethodPost, Tenant: db.tenant, Token: db.token, Key: key, User: user, Tag: tagOf(ctx),
 		Patience: patienceOf(ctx, db.token), Body: body, SQL: hrana.ReadHeader(body),
 	})
 }

@@ -23,7 +23,7 @@ func TestNamedTokensAndTheAuditLog(t *testing.T) {
 
 	s.send(signUps, "PUT /v1/tenants/acme", "").is(http.StatusCreated)
 	tenant := bodyOf[api.Token](s.send(signUps, "POST /v1/tenants/acme/tokens", "").is(http.StatusOK)).Token
-	s.sql(tenant, "CREATE TABLE t(card)").gives("")
+	s.sql(tenant, "CREATE TABLE t(card)", "DELETE FROM t").gives("")
 	const sqlOnAcme = "POST /db/acme/v2/pipeline"
 	s.send(support, sqlOnAcme, statements(nil, "INSERT INTO t VALUES ('4111 1111')")).gives("")
 	s.send(signUps, sqlOnAcme, statements(nil, "DROP TABLE t")).refused(api.Forbidden)
@@ -64,7 +64,7 @@ func TestNamedTokensAndTheAuditLog(t *testing.T) {
 	}
 	log := cli.Prints(`(?s)named:sign-ups .* 201  "PUT /v1/tenants/acme".*named:support .* 200  "SQL" on "acme"  "INSERT INTO t VALUES \(\?\)"`+
 		`.*named:sign-ups .* 403  "DELETE /v1/tenants/acme".*admin .* 204  "DELETE /v1/tokens/named/support".*none .* 401  "SQL"`, "audit")
-	for _, secret := range []string{"4111", "CREATE TABLE", signUps, support, tenant} {
+	for _, secret := range []string{"4111", "DELETE FROM", signUps, support, tenant} {
 		if strings.Contains(log, secret) {
 			t.Errorf("the audit log has %q:\n%s", secret, log)
 		}

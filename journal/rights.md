@@ -36,6 +36,14 @@ the same ways to feeds, loans and the past, and needs no clock. A list in the cl
 
 A receipt's print includes the token's rights, unless those are full. Giving each list of rights its own keys would have let a resend under a new token apply twice.
 
+## Who made a commit
+
+The first plan put the author in the log record. But history keeps only a record's change, so the author would have been lost at the next checkpoint. It is in the change's header, beside its date.
+
+A change of schema could be audited in three places. The worker that takes a request would have to read every body, and would guess. A reader of the history would cost work for each tenant.
+The writer knows for certain, by SQLite's schema cookie, which rises even if a trigger is dropped and put back. It syncs the event to its own disk before it appends the record.
+If that disk is lost within a second, so is the event, like any other. The commit's author is still in the tenant's history then.
+
 ## Tests
 
 `TestRandomStatementsShowAndChangeNothingForbidden` runs random statements under random rights on two tenants that differ only in what may not be read, and on plain SQLite.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -84,7 +85,7 @@ func newAuditCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "audit",
 		Short: "Show which token did what, on the whole cluster",
-		Long:  "Show administration, exports, SQL sent with an admin or a named token, and refused tokens. With --json, each event is a line.",
+		Long:  "Show administration, exports, SQL sent with an admin or a named token, changes of schema, and refused tokens. With --json, each event is a line.",
 		Example: `  paddock audit --tenant acme --since 30d
   paddock audit --by named:sign-ups --since 2027-01-05T00:00:00Z --until 2027-01-06T00:00:00Z`,
 	}
@@ -132,7 +133,13 @@ func (conn *connection) printEvents(cmd *cobra.Command, events iter.Seq2[api.Aud
 
 // eventLine quotes whatever a caller chose, so that it can't pass for another line or reach the terminal.
 func eventLine(e api.AuditEvent) string {
-	line := fmt.Sprintf("%s  %s  %s  %d  %q", e.Time.Format(time.RFC3339), e.Token, e.From, e.Status, e.Action)
+	line := fmt.Sprintf("%s  %s  %s  %d  %q", e.Time.Format(time.RFC3339), e.Token, cmp.Or(e.From, "-"), e.Status, e.Action)
+	if e.Subject != "" {
+		line += fmt.Sprintf(" by %q", e.Subject)
+	}
+	if e.User != "" {
+		line += fmt.Sprintf(" for %q", e.User)
+	}
 	if e.Action == "SQL" {
 		line += " on " + strconv.Quote(e.Tenant)
 	}

@@ -18,7 +18,7 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "changes [TENANT]",
 		Short: "Print a tenant's changes, or which tenants have changed",
-		Long: `Print a tenant's commits as lines of JSON, with the rows before and after. With no --after, it starts with all the rows that the tenant has now.
+		Long: `Print a tenant's commits as lines of JSON, with who made each, and the rows before and after. With no --after, it starts with all the rows that the tenant has now.
 With --all, print which tenants are created, changed and deleted instead. With no --after, that starts by naming every tenant.
 
 To go on later, pass the last cursor that was printed to --after.`,

@@ -79,6 +79,8 @@ type Source struct {
 	Number  int    // of the key, the admin token's generation, or the named token's id
 	Checked uint64 // the version of the record by which it was found valid
 	Expires int64  `json:"-"` // Unix seconds, or 0 for never. Only a tenant's token has one
+	// Token is that of an [api.Author]. It is set only from level 4.
+	Token string `json:",omitempty" leveltest:"zero"`
 }
 
 // A SourceKind is a kind of token.
@@ -98,6 +100,7 @@ type Request struct {
 	Grant  Grant
 	Key    receipt.Key // the router makes one up if the client sent none
 	Tag    trace.Tag
+	User   string `leveltest:"zero"` // see [api.HeaderUser]; only from level 4
 	// Seen is a lease of the name that the router knew of before any attempt could have run. It keeps
 	// a request that names no tenant's id from a tenant that was created later.
 	Seen lease.Number

@@ -22,7 +22,7 @@ func decodeRequest(b []byte) (*Request, error) {
 
 func FuzzRequest(f *testing.F) {
 	want := &Request{
-		Tenant: "acme", Op: Cursor, Grant: Grant{ID: lease.NewTenantID(), Epoch: 3, ReadOnly: true, Source: Source{NamedToken, 1 << 50, 9, 1 << 31}},
+		Tenant: "acme", Op: Cursor, Grant: Grant{ID: lease.NewTenantID(), Epoch: 3, ReadOnly: true, Source: Source{Kind: NamedToken, Number: 1 << 50, Checked: 9, Expires: 1 << 31}},
 		Key: receipt.ClientKey(receipt.Stamped, "k", 12), Seen: 4, Meant: 3, Patience: time.Second, Body: []byte("{}"),
 	}
 	for i, expires := range []int64{1 << 31, 0, 1 << 31, 0} {

@@ -36,7 +36,7 @@ func TestRevokedSubjectsKeepTheirLastEpochsUpToTheLimit(t *testing.T) {
 
 func TestASubjectAndRightsTravelInAFormThatTheOldestLevelLacks(t *testing.T) {
 	var got Request // which is used again, as a worker's are
-	for _, g := range []Grant{{Subject: "ann", Issued: 7}, {Rights: rights.NoSchema, Source: Source{Expires: 9}}, {}} {
+	for _, g := range []Grant{{Subject: "ann", Issued: 7}, {Rights: rights.NoSchema, Source: Source{Expires: 9}}, {Source: Source{Token: "admin"}}, {}} {
 		b := (&Request{Tenant: "acme", Op: Cursor, Grant: g}).AppendHeader(nil)
 		if err := got.Decode(b); err != nil || got.Grant != g || (b[0] == format) != (g == Grant{}) {
 			t.Errorf("%+v began with %d, and became %+v and %v", g, b[0], got.Grant, err)

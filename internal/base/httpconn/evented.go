@@ -178,7 +178,11 @@ func (s *Server) serveWebSocket(x *fasthttp.RequestCtx) error {
 	if err != nil {
 		return err
 	}
-	start := func(ctx context.Context, r mux.Request[[]byte], to mux.Answerer) { s.config.Start(ctx, c, r, to) }
+	user := bytes.Clone(h.Peek(api.HeaderUser))
+	start := func(ctx context.Context, r mux.Request[[]byte], to mux.Answerer) {
+		r.User = user
+		s.config.Start(ctx, c, r, to)
+	}
 	Upgrade(x, response, func(d *duplex.Conn) duplex.Guest {
 		return websocket.New(d, websocket.Config{Start: start, Memory: s.socketMemory, Tenant: tenant})
 	})

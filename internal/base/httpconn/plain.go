@@ -120,6 +120,8 @@ func (h *plainHead) note(name, value []byte) (ok bool) {
 		field = &h.Token
 	case "idempotency-key":
 		field = &h.Key
+	case "paddock-user":
+		field = &h.User
 	case "paddock-stamp":
 		field = &h.Stamp
 	case "paddock-request-id":

@@ -63,8 +63,9 @@ const (
 	tagged  kind = 0x80 // is added to the kind of a request that has its tag before all else
 	timed   kind = 0x40 // and to that of one whose caller's clock comes next
 	borrows kind = 0x20 // stands for the header Paddock-Borrow. The answer then has the standbys' URLs after the writer's
+	named   kind = 0x10 // the request's user follows its caller's clock
 
-	allFlags = tagged | timed | borrows
+	allFlags = tagged | timed | borrows | named
 )
 
 var errProtocol = errors.New("the other side broke the rules of " + Protocol)

@@ -22,6 +22,7 @@ const headRoom = 512
 type Request[Text string | []byte] struct {
 	Tenant, Token Text
 	Key, Stamp    Text
+	User          Text          // stands for the header Paddock-User. It needs [Client.Timed]
 	Patience      time.Duration // in whole milliseconds; 0 for the usual
 	Body          []byte
 	Cursor        bool // it stands for a POST to v3/cursor, which no shared connection carries
@@ -38,6 +39,7 @@ type Request[Text string | []byte] struct {
 // Clone returns a request that is still valid after its handler has returned.
 func Clone(r Request[[]byte]) Request[[]byte] {
 	r.Tenant, r.Token, r.Key, r.Stamp, r.Body = bytes.Clone(r.Tenant), bytes.Clone(r.Token), bytes.Clone(r.Key), bytes.Clone(r.Stamp), bytes.Clone(r.Body)
+	r.User = bytes.Clone(r.User)
 	return r
 }
 
@@ -48,6 +50,9 @@ func (r *Request[Text]) appendHead(b []byte) (kind, []byte) {
 	}
 	if r.Clock.Known() {
 		flags, b = flags|timed, r.Clock.Append(b)
+	}
+	if len(r.User) > 0 {
+		flags, b = flags|named, wire.Bytes(b, r.User)
 	}
 	if r.Borrow {
 		flags |= borrows
@@ -67,6 +72,9 @@ func readRequest(f frame) (q Request[[]byte], _ error) {
 	}
 	if f.flags&timed != 0 {
 		q.Clock = readlease.Read(r)
+	}
+	if f.flags&named != 0 {
+		q.User = r.Bytes()
 	}
 	q.Borrow = f.flags&borrows != 0
 	if f.kind == kindBeside {

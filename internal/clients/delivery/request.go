@@ -54,6 +54,7 @@ type Request struct {
 	Tenant     string         // "" for the token's
 	SQL        sqlcall.Header // of Body
 	Key, Stamp string         // the caller's. Without a key, the Sender makes both.
+	User       string         // see [api.HeaderUser]
 	Tag        trace.Tag      // with no id, each attempt gets its own from its worker
 
 	// The route to try first. SQL that comes with no Writer gets the one that its tenant's last answer had.
@@ -159,6 +160,9 @@ func (r *Request) build(ctx context.Context, base string) (*http.Request, error)
 	}
 	if r.Key != "" {
 		req.Header.Set(api.HeaderKey, r.Key)
+	}
+	if r.User != "" {
+		req.Header.Set(api.HeaderUser, r.User)
 	}
 	if r.Stamp != "" {
 		req.Header.Set(api.HeaderStamp, r.Stamp)

@@ -62,7 +62,7 @@ func (s *Sender) share(to *way, r *Request, f *flight, caller mux.Caller) *mux.C
 		return nil
 	}
 	conn := s.sharedTo(to, r.Token, s.config.ShareAt)
-	if f.conn = conn; conn == nil {
+	if f.conn = conn; conn == nil || r.User != "" && !conn.Timed {
 		return nil
 	}
 	var offer lease.Offer
@@ -74,7 +74,7 @@ func (s *Sender) share(to *way, r *Request, f *flight, caller mux.Caller) *mux.C
 		clock = readlease.Now()
 	}
 	call, _ := conn.Start( // it fails only if nothing was sent
-		mux.Request[string]{Tenant: r.Tenant, Token: r.Token, Key: r.Key, Stamp: r.Stamp, Patience: r.patience, Body: r.Body, Offer: offer, Tag: r.Tag, Clock: clock, Borrow: r.borrows && conn.Timed},
+		mux.Request[string]{Tenant: r.Tenant, Token: r.Token, Key: r.Key, Stamp: r.Stamp, User: r.User, Patience: r.patience, Body: r.Body, Offer: offer, Tag: r.Tag, Clock: clock, Borrow: r.borrows && conn.Timed},
 		mux.Options{Room: r.Room, Tail: r.Tail, Caller: caller},
 	)
 	return call

@@ -28,6 +28,7 @@ type clientCall struct {
 func (p *Proxy) prepare(e *clientCall, in mux.Request[[]byte]) {
 	e.proxy, e.Kind, e.Method, e.Patience, e.Tag = p, delivery.Pipeline, http.MethodPost, cmp.Or(in.Patience, patience.OfToken(in.Token)), in.Tag.Named()
 	e.Token, e.Key, e.Stamp, e.sentBefore = string(in.Token), string(in.Key), string(in.Stamp), len(in.Key) > 0
+	e.User = string(in.User)
 	if e.Tenant = string(in.Tenant); in.Cursor {
 		e.Kind = delivery.Cursor
 	}

@@ -34,6 +34,7 @@ func (p *Proxy) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, tag tra
 	e, h := new(clientCall), &x.Request.Header
 	p.prepare(e, mux.Request[[]byte]{
 		Tenant: target.Tenant, Token: token, Key: h.Peek(api.HeaderKey), Stamp: h.Peek(api.HeaderStamp), Cursor: target.Endpoint == httpconn.Cursor, Tag: tag,
+		User: h.Peek(api.HeaderUser),
 	})
 
 	body.Reattach(target)

@@ -248,7 +248,9 @@ func (a *Authority) check(text []byte, ring *Ring) (_ Claims, early bool, err er
 		c.Rebuilds = slices.Contains(c.Named.Scopes, api.ScopeRebuild)
 		c.Admin = c.Rebuilds || slices.Contains(c.Named.Scopes, api.ScopeSQL)
 	}
-	c.Source.Checked = ring.Version
+	if c.Source.Checked = ring.Version; c.Tenant == "" && level.Has(level.Fourth) {
+		c.Source.Token = c.Who()
+	}
 	return c, false, nil
 }
 

@@ -77,6 +77,9 @@ type Request struct {
 	Rights  rights.Rights
 	Subject string
 
+	// Definitions is set before [Log.Commit] if that changes the schema. It has the statements that did, without their values.
+	Definitions string
+
 	// MayBeConcurrent says that the tenant doesn't forbid that to a client that retries.
 	MayBeConcurrent bool
 

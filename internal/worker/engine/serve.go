@@ -212,6 +212,9 @@ func (p *pipeline) perform(dst []byte) (out reply, err error) {
 	if err == nil && p.req.tape != nil {
 		err = p.endTape()
 	}
+	if err == nil {
+		err = x.takeDefinitions()
+	}
 	if err != nil {
 		return reply{}, err
 	}

@@ -25,11 +25,12 @@ type session struct {
 	kept     *admit.Claim  // its part of the memory for held streams
 	memory   int64         // its part of Database.memory
 
-	state   txn.State
-	tx      transaction
-	defines bool // it may have changed the schema or its statistics
-	dump    dumpStage
-	early   map[string]bool // that dump's definitions: see [sqlite.Conn.JudgeLater]
+	state       txn.State
+	tx          transaction
+	defines     bool // it may have changed the schema or its statistics
+	definitions definitions
+	dump        dumpStage
+	early       map[string]bool // that dump's definitions: see [sqlite.Conn.JudgeLater]
 
 	inUse
 }

@@ -67,6 +67,9 @@ func (x *executor) statement(step *sqlcall.Step, rows sqlite.Rows) (effect sqlca
 		if err == nil && kind == sqltext.Define {
 			x.vars.Unknown.Changes = false
 		}
+		if err == nil && (kind == sqltext.Define || x.conn.TookSchemaRow()) {
+			x.definitions.add(step.SQL.Text)
+		}
 		x.req.tab.rowsWritten += effect.Affected
 		if errors.Is(err, pages.ErrTooLarge) {
 			err = sqlite.Imposed("TRANSACTION_TOO_LARGE", err.Error())

@@ -88,7 +88,7 @@ func (s *rowStream) catchUp() (behind bool, err error) {
 		if c, err = s.reader.Next(s.ctx); c == nil {
 			break
 		}
-		err = s.send(api.Change{Time: c.Time, RestoredTo: (*uint64)(c.Restored)}, c.Before, c.Pages)
+		err = s.send(api.Change{Time: c.Time, Author: c.Author, RestoredTo: (*uint64)(c.Restored)}, c.Before, c.Pages)
 	}
 	return false, err
 }

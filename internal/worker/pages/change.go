@@ -6,14 +6,15 @@ import (
 	"sync"
 
 	"paddock/internal/base/clock"
+	"paddock/internal/base/level"
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/pages/delta"
 	"paddock/internal/worker/pages/pagefile"
 )
 
 const (
-	// Only a change whose date is in doubt has format 2.
-	changeFormat = 2
+	// Only a change whose date is in doubt has format 2, and only one with an author format 3.
+	changeFormat, signedFormat = 2, 3
 	// MaxChange is the largest change, in bytes.
 	MaxChange = 1 << 20
 	// maxDeltaPages is how many pages a change may write, or cut off, and still be sent as deltas.
@@ -34,21 +35,33 @@ type changeHeader struct {
 	time     clock.Date
 	size     int64
 	sum      uint64 // of the whole database afterwards
+	author   []byte `leveltest:"zero"` // see [Writer.Sign]
 }
 
-const maxChangeHeader = 2 + 3*binary.MaxVarintLen64 + 8
+// usualChangeHeader has room for any but a long author.
+const usualChangeHeader = 2 + 3*binary.MaxVarintLen64 + 8 + 96
 
 func (h changeHeader) append(b []byte) []byte {
 	format := byte(changeFormat)
-	if h.time.Sure() {
+	if len(h.author) > 0 {
+		format = signedFormat
+	} else if h.time.Sure() {
 		format = 1
 	}
-	return wire.Fixed(wire.Int(h.time.Append(wire.Bool(append(b, format), h.uploaded), format > 1), h.size), h.sum)
+	b = wire.Fixed(wire.Int(h.time.Append(wire.Bool(append(b, format), h.uploaded), format > 1), h.size), h.sum)
+	if format == signedFormat {
+		b = wire.Bytes(b, h.author)
+	}
+	return b
 }
 
 func readChangeHeader(r *wire.Reader) changeHeader {
-	format := r.VersionUpTo("a change", changeFormat)
+	format := r.VersionUpTo("a change", signedFormat)
 	h := changeHeader{uploaded: r.Bool(), time: clock.ReadDate(r, format > 1), size: r.Int(), sum: r.Fixed()}
+	if format == signedFormat {
+		h.author = r.Bytes()
+		level.Saw(level.Fourth)
+	}
 	if h.size < 0 || h.size > pagefile.MaxSize {
 		r.Fail(wire.ErrMalformed)
 	}
@@ -68,7 +81,7 @@ func AppendOutline(b, change []byte) []byte {
 	}
 	r := wire.NewReader(change)
 	h := readChangeHeader(r)
-	h.sum = 0
+	h.sum, h.author = 0, nil
 	if b = h.append(b); h.uploaded {
 		b = append(b, r.Rest()...)
 	}
@@ -84,6 +97,13 @@ func ChangeTime(change []byte) (clock.Date, error) {
 	}
 	return h.time, nil
 }
+
+// ChangeAuthor returns the part of a change that [Writer.Sign] was given, if any.
+func ChangeAuthor(change []byte) []byte { return readChangeHeader(wire.NewReader(change)).author }
+
+// Sign gives the change of the next [Writer.Seal] an author, which history keeps with it. It needs the fourth level.
+// The bytes must last until then.
+func (w *Writer) Sign(author []byte) { w.author = author }
 
 // A groupCodec has the room that it takes to write or read a change's groups.
 type groupCodec struct {

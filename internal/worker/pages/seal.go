@@ -27,6 +27,7 @@ func (w *Writer) Large() bool {
 //
 // Next comes [Writer.Apply] if the change got into the log, and [Writer.Discard] otherwise.
 func (w *Writer) Seal(ctx context.Context, dst []byte) ([]byte, error) {
+	defer w.Sign(nil)
 	if err := w.db.Err(); err != nil || !w.drafted {
 		return dst, err
 	}
@@ -42,7 +43,7 @@ func (w *Writer) Seal(ctx context.Context, dst []byte) ([]byte, error) {
 	if w.db.err != nil {
 		return nil, w.db.err
 	}
-	var room [maxChangeHeader]byte
+	var room [usualChangeHeader]byte
 	h := &w.sealed.header
 	provisional := len(h.append(room[:0]))
 	h.time = w.db.cache.clock.Date().After(w.db.state.time)
@@ -52,7 +53,7 @@ func (w *Writer) Seal(ctx context.Context, dst []byte) ([]byte, error) {
 // appendChange leaves the header that it appends for Seal to complete.
 func (w *Writer) appendChange(ctx context.Context, dst []byte) ([]byte, error) {
 	before := w.list()
-	w.sealed.header = changeHeader{time: before.time, size: w.draftSize}
+	w.sealed.header = changeHeader{time: before.time, size: w.draftSize, author: w.author}
 	if w.source == nil && len(w.sealed.numbers) <= maxDeltaPages && before.size-w.draftSize <= maxDeltaPages*PageSize {
 		change, err := w.appendDeltas(ctx, dst, before)
 		if err != nil || len(change)-len(dst) <= MaxChange {

@@ -17,6 +17,7 @@ import (
 // A scratch has the buffers for one commit's record.
 type scratch struct {
 	packed []byte // the receipt's answer
+	author []byte
 	record.Encoder
 }
 
@@ -41,6 +42,8 @@ func (d *data) commit(ctx context.Context, w *pages.Writer, by *attempt, answer 
 	}
 	d.dating.step()
 	defer d.dating.step()
+	s.author = by.appendAuthor(s.author[:0])
+	w.Sign(s.author)
 	encoded, err := s.EncodeDraft(ctx, r, w)
 	if err != nil {
 		return 0, err
@@ -66,6 +69,7 @@ func (d *data) commitFirst(ctx context.Context, w *pages.Writer, by *attempt, r 
 func (d *data) commitProgress(ctx context.Context, w *pages.Writer, by *attempt, r receipt.Receipt, at func(lease.TXID) migrate.Progress) (lease.TXID, error) {
 	d.dating.step()
 	defer d.dating.step()
+	w.Sign(by.appendAuthor(nil))
 	change, err := w.Seal(ctx, nil)
 	if err != nil {
 		return 0, err

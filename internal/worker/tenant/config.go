@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/clock"
 	"paddock/internal/base/loan"
@@ -24,6 +25,9 @@ import (
 
 // Config is what a Host needs.
 type Config struct {
+	// AuditSchema, if set, comes before a commit that changes a schema, and may refuse it. Its result takes the HTTP status of the outcome.
+	AuditSchema func(api.AuditEvent) (end func(status int), _ error)
+
 	Node      string
 	Storage   storage.Storage
 	Pages     *pages.Cache

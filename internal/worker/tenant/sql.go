@@ -145,11 +145,15 @@ func (a *attempt) ClearNotes(ctx context.Context, of txn.Switch) (lease.TXID, er
 }
 
 // Commit implements [engine.Log].
-func (a *attempt) Commit(ctx context.Context, w *pages.Writer, answer []byte, pagesAt lease.TXID) (lease.TXID, error) {
+func (a *attempt) Commit(ctx context.Context, w *pages.Writer, answer []byte, pagesAt lease.TXID) (txid lease.TXID, err error) {
 	if a.Report != nil && w.Large() {
 		defer a.keepBusy()()
 	}
-	txid, err := a.d.commit(ctx, w, a, answer, pagesAt)
+	if a.auditsSchema() {
+		txid, err = a.commitAudited(ctx, w, answer, pagesAt)
+	} else {
+		txid, err = a.d.commit(ctx, w, a, answer, pagesAt)
+	}
 	a.doubt = a.doubt || err == nil
 	return txid, err
 }

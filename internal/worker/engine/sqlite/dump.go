@@ -24,6 +24,7 @@ func (c *Conn) runDumped(sql []byte, rows Rows, err error) error {
 		return err
 	}
 	if match := dumpedVirtualTable.FindSubmatch(sql); match != nil {
+		c.guard.tookRow = true
 		rows.Begin(sqlcall.NoColumns)
 		return c.declareVirtualTable(match[1])
 	}
@@ -33,6 +34,9 @@ func (c *Conn) runDumped(sql []byte, rows Rows, err error) error {
 	}
 	return err
 }
+
+// TookSchemaRow says whether the last statement was a dump's INSERT into sqlite_schema.
+func (c *Conn) TookSchemaRow() bool { return c.guard.tookRow }
 
 // define changes the schema outside the sandbox, whole or not at all.
 func (c *Conn) define(sql ownSQL) error {

@@ -80,7 +80,7 @@ func (c *Conn) execute(step *sqlcall.Step, rows Rows) (sqlcall.Effect, error) {
 	if err := c.applySettings(); err != nil {
 		return sqlcall.Effect{}, c.abort(err)
 	}
-	c.guard.ownsFixes = c.guard.ownsFixes && c.InTransaction()
+	c.guard.ownsFixes, c.guard.tookRow = c.guard.ownsFixes && c.InTransaction(), false
 	s, args, err := c.statement(step)
 	if err != nil {
 		return sqlcall.Effect{}, c.runDumped(step.SQL.Text, rows, c.explainMismatch(err))

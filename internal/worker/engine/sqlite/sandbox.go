@@ -18,6 +18,7 @@ type guard struct {
 	usedTemp  bool // something was created in the temporary database
 	hasTemp   bool // the temporary database isn't empty, or wasn't at some time in the open transaction
 	tuned     bool // FTS5 has taken a setting, which it keeps even after a rollback
+	tookRow   bool // see [Conn.TookSchemaRow]
 	ownsFixes bool // the open transaction may change [FixTables], as when it has made every table
 
 	declared alter.NameSet   // a dump's virtual tables, which sqlite_schema may have though SQLite doesn't see them yet

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"paddock/api"
+	"paddock/internal/base/call"
 	"paddock/internal/base/clock"
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/pages"
@@ -20,6 +22,7 @@ const shedBytes = 2 << 20
 type Commit struct {
 	Position
 	Time          time.Time
+	Author        api.Author
 	Restored      *lease.TXID // if it is a restore, the txid whose content it brought back
 	Before, After *pages.Snapshot
 	Pages         []uint32 // those of After that may differ from Before's, or are new: ascending from 0, of [pages.PageSize] bytes
@@ -191,6 +194,9 @@ func (r *Reader) step(ctx context.Context, e entry) (*Commit, error) {
 	made, err := pages.ChangeTime(e.change)
 	r.at = Position{ID: r.at.ID, TXID: e.txid, Sum: r.content.Sum(), commit: e.txid, made: uint64(made.Earliest)}
 	c := &Commit{Position: r.at, Time: time.UnixMicro(made.Earliest).UTC(), Before: r.before, After: r.content, Pages: numbers}
+	if err == nil {
+		c.Author, err = call.ReadAuthor(pages.ChangeAuthor(e.change))
+	}
 	if source, ok := r.log.tail.Restores[e.txid]; ok {
 		c.Restored = &source
 	}

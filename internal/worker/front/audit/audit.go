@@ -169,7 +169,7 @@ func plain(e api.AuditEvent) api.AuditEvent {
 	return e
 }
 
-var errFull = api.Errorf(api.Unavailable, "this worker's audit log is full until storage answers, so it runs SQL only with tenants' own tokens")
+var errFull = api.Errorf(api.Unavailable, "this worker's audit log is full until storage answers, so it runs SQL only with tenants' own tokens, and changes no schema")
 
 // Admit comes before SQL begins, and refuses it if the log has no room. Other calls always run, since they may be what mends storage.
 func (l *Log) Admit() error {

@@ -28,7 +28,7 @@ func (c Caller) Event(action, tenant, detail string, status int) api.AuditEvent 
 	host, _, _ := net.SplitHostPort(c.From.String())
 	action, tenant, detail = redact.Tokens(action), redact.Tokens(tenant), redact.Tokens(detail)
 	return api.AuditEvent{
-		Token: c.Who(), From: host, Status: status, Detail: detail, RequestIDs: c.Request.String(),
+		Token: c.Who(), Subject: c.Subject, From: host, Status: status, Detail: detail, RequestIDs: c.Request.String(),
 		Action: action[:min(len(action), maxPath)], Tenant: tenant[:min(len(tenant), maxPath)],
 	}
 }

@@ -31,6 +31,10 @@ func (r *request) authorize(c *Call, claims token.Claims, err error) error {
 	if err == nil && len(c.Key) > 0 {
 		r.Key, err = clientKey(string(c.Key), string(c.Stamp))
 	}
+	if err == nil && len(c.User) > 0 {
+		r.User = string(c.User)
+		err = cmp.Or(api.CheckSubject(api.HeaderUser, r.User), level.Need(level.Fourth.Stamp(), "the header "+api.HeaderUser))
+	}
 	if err != nil && len(name) > 0 {
 		r.Tenant = string(name) // for the audit log
 	}

@@ -74,6 +74,7 @@ type Call struct {
 	Tenant     []byte // as the client named it, perhaps with a lease; may be empty
 	Token      []byte
 	Key, Stamp []byte
+	User       []byte
 	Patience   time.Duration // 0 for the usual
 	Body       []byte
 	Origin
@@ -143,6 +144,7 @@ func (e *Entry) checkNow(text []byte) (token.Claims, error) {
 // clone returns all but the body, in memory that lasts.
 func (c Call) clone() *Call {
 	c.Tenant, c.Token, c.Key, c.Stamp, c.Body = bytes.Clone(c.Tenant), bytes.Clone(c.Token), bytes.Clone(c.Key), bytes.Clone(c.Stamp), nil
+	c.User = bytes.Clone(c.User)
 	return &c
 }
 

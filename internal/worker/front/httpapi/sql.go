@@ -31,7 +31,7 @@ func (s *Server) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, tag tr
 	c := entry.Call{
 		Op: ops[target.Endpoint], Tenant: target.Tenant, Key: x.Request.Header.Peek(api.HeaderKey), Stamp: x.Request.Header.Peek(api.HeaderStamp),
 		Tag: tag, Clock: readlease.Parse(x.Request.Header.Peek(api.HeaderClock)), Origin: originOf(x), NoStream: httpconn.CanStream(x),
-		Borrow: len(x.Request.Header.Peek(api.HeaderBorrow)) > 0,
+		Borrow: len(x.Request.Header.Peek(api.HeaderBorrow)) > 0, User: x.Request.Header.Peek(api.HeaderUser),
 		Vet: func(header sqlcall.Header, body []byte) []byte {
 			if admitted = httpconn.Admit(x, header.InTransaction()); !admitted {
 				return []byte{} // so that nothing runs

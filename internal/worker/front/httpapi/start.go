@@ -38,7 +38,7 @@ func callOf(in mux.Request[[]byte], from entry.Origin) entry.Call {
 		op = call.Cursor
 	}
 	from.Throttled = from.Throttled || in.Throttled
-	return entry.Call{Op: op, Tenant: in.Tenant, Token: in.Token, Key: in.Key, Stamp: in.Stamp, Patience: in.Patience, Body: in.Body, Tag: in.Tag, Clock: in.Clock, Borrow: in.Borrow, Origin: from, Report: in.Report}
+	return entry.Call{Op: op, Tenant: in.Tenant, Token: in.Token, Key: in.Key, Stamp: in.Stamp, User: in.User, Patience: in.Patience, Body: in.Body, Tag: in.Tag, Clock: in.Clock, Borrow: in.Borrow, Origin: from, Report: in.Report}
 }
 
 // An answer that may be in its request's memory must be copied before that is used again.
