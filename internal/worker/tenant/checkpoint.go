@@ -30,6 +30,9 @@ const (
 	tidyPause = 10 * time.Second
 	// tidyPatience is how long such a one gives way to requests. The history of all open tenants may expire at once.
 	tidyPatience = 10 * time.Minute
+	// Such ones are first spread over tidySpacing for each open tenant, up to tidySpread. Tenants that once made
+	// their checkpoints together would otherwise stay in step, since each checkpoint sets the time of the next expiry.
+	tidySpacing, tidySpread = 200 * time.Millisecond, 5 * time.Minute
 )
 
 // A saver says when one tenant needs a checkpoint, and makes it.
@@ -42,6 +45,7 @@ type saver struct {
 	due     moment       // 0 if there is nothing
 	retry   moment       // after a failure, nothing is tried before this; 0 after a success
 	saved   moment       // when the last checkpoint began
+	tidyAt  moment       // when to make one that only deletes files; 0 until such a one is needed
 	undated atomic.Bool  // due doesn't yet go by the log that an earlier writer left
 }
 
@@ -97,6 +101,16 @@ func (s *saver) isDue(now time.Duration) bool {
 func (s *saver) isUntidy(now time.Duration) bool {
 	d, saved := s.t.data.Load(), s.saved.get()
 	return d != nil && (saved == 0 || now-saved >= tidyPause) && d.db.Untidy(s.retention())
+}
+
+// isTidyingDue is for an untidy tenant among so many that are open.
+func (s *saver) isTidyingDue(now time.Duration, open int) bool {
+	at := s.tidyAt.get()
+	if at == 0 {
+		at = now + rand.N(min(time.Duration(open)*tidySpacing, tidySpread))
+		s.tidyAt.set(at)
+	}
+	return at <= now
 }
 
 // dueBytes returns the size of log from which tenants must checkpoint to remove so much excess.
@@ -159,6 +173,7 @@ func (s *saver) whileSaving(ctx context.Context, save func(*data) error) error {
 func (s *saver) beginSaving() (end func(error) error) {
 	start, unsaved := time.Now(), s.unsaved.Load()
 	s.saved.set(s.t.host.now())
+	s.tidyAt.set(0)
 	s.due.set(0) // so that any commit which misses the snapshot sets a new time
 	return func(err error) error {
 		if !errors.Is(err, lifecycle.ErrInUse) {

@@ -3,6 +3,7 @@ package tenant
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -83,4 +84,25 @@ func TestNoCheckpointIsCutWhileAHeadThatFailedMayStillWin(t *testing.T) {
 	f.expect("a", "INSERT INTO t VALUES (1)", "")
 	f.storage.losesHeads.Store(false)
 	must(a.saver.checkpoint(t.Context()))
+}
+
+func TestHistoriesThatExpireTogetherAreTidiedInTurn(t *testing.T) {
+	for _, open := range []int{1, 700, 8000} {
+		savers, tidied := make([]saver, open), make([]bool, open)
+		spread := min(time.Duration(open)*tidySpacing, tidySpread)
+		for now := time.Hour; now < time.Hour+spread+time.Second; now += time.Second {
+			due := 0
+			for i := range savers {
+				if !tidied[i] && savers[i].isTidyingDue(now, open) {
+					tidied[i], due = true, due+1
+				}
+			}
+			if most := 40 + open/100; due > most {
+				t.Errorf("%d of %d tenants were due in one second", due, open)
+			}
+		}
+		if slices.Contains(tidied, false) {
+			t.Errorf("some of %d tenants weren't due after %v", open, spread)
+		}
+	}
 }

@@ -90,7 +90,7 @@ func (h *Host) survey(now, elapsed time.Duration) {
 			h.chores.push(t, routine)
 		case t.isIdle(now):
 			h.sleeps.push(t, routine)
-		case t.saver.isUntidy(now):
+		case t.saver.isUntidy(now) && t.saver.isTidyingDue(now, len(tenants)):
 			h.tidying.push(t, routine)
 		}
 		if t.tagsDue(now) {
