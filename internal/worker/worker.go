@@ -259,7 +259,7 @@ func (w *worker) startTenants(ctx context.Context) (err error) {
 
 	w.migrations = migrate.New(migrate.Config{
 		Local: w.host, Peers: w.node.Peers(), Records: w.records, View: w.node.View, Storage: w.storage,
-		Router: w.router, Sweeper: w.elected(".migrations"), CheckRecord: w.eras.checkRecord, Clock: w.clock, Logger: w.Node.Logger,
+		Router: w.router, Sweeper: w.elected(".migrations"), Crew: w.crew, CheckRecord: w.eras.checkRecord, Clock: w.clock, Logger: w.Node.Logger,
 	})
 	w.Node.Metrics.MustRegister(w.migrations.Collectors()...)
 	w.router.Listen() // only now, so that no tenant is served without its migrations

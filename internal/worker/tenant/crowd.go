@@ -9,6 +9,8 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/threads"
+	"paddock/internal/worker/tenant/migrate"
 )
 
 // Open tenants take memory. Once that is full their number stays as it is: the longest unused go to sleep early,
@@ -16,6 +18,9 @@ import (
 
 // leastIdle is how long a tenant must have been unused to give up its place.
 const leastIdle = time.Second
+
+// sleepBacklog is about as many tenants as a core puts to sleep in two seconds.
+const sleepBacklog = 64
 
 type crowding struct {
 	places        atomic.Int64 // for open tenants; 0 while there is no limit
@@ -56,15 +61,20 @@ func (h *Host) hasPlace() bool {
 	return int64(len(h.tenants)) < places
 }
 
+// hasPlace also has a sweep wait for the tenants that are due to sleep, so that it opens no more than are closed.
+func (a *arrival) hasPlace() bool {
+	return a.host.hasPlace() && (a.host.sleeps.Waiting() < sleepBacklog*threads.Cores() || !migrate.IsSweep(a.Request))
+}
+
 // awaitPlace comes before a request opens a tenant.
 func (a *arrival) awaitPlace(ctx context.Context) error {
 	h := a.host
-	if h.hasPlace() || h.replicator.Holds(a.Tenant) {
+	if a.hasPlace() || h.replicator.Holds(a.Tenant) {
 		return nil
 	}
 	cold, stop := a.whileCold(ctx)
 	defer stop()
-	for !h.hasPlace() && h.lookup(a.Tenant) == nil {
+	for !a.hasPlace() && h.lookup(a.Tenant) == nil {
 		switch {
 		case ctxtime.Sleep(cold, surveyEvery/5):
 		case ctx.Err() != nil:

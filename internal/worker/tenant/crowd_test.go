@@ -6,6 +6,8 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
+	"paddock/internal/base/pace"
+	"paddock/internal/base/threads"
 )
 
 func TestAFullWorkerOpensATenantOnlyInPlaceOfAnother(t *testing.T) {
@@ -37,4 +39,21 @@ func TestAFullWorkerOpensATenantOnlyInPlaceOfAnother(t *testing.T) {
 		t.Error("the longest unused is still open")
 	}
 	f.expect("t0", "SELECT count(*) FROM t", "0")
+}
+
+func TestASweepWaitsForTheTenantsThatAreDueToSleep(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	w := f.workers[0]
+	for w.sleeps.Waiting() < sleepBacklog*threads.Cores() {
+		w.sleeps.Queue(pace.Work{}, func(pace.Turn, bool) {}) // each takes for ever
+	}
+	for body, want := range map[string]bool{"\x01{}": false, "\x01" + `{"group":"g"}`: false, "\x01" + `{"tell":true}`: true} {
+		a := arrival{attempt: &attempt{Request: request("cold", call.Migrate, body), admission: admission{host: w.Host}}}
+		if a.hasPlace() != want {
+			t.Errorf("the order %q has a place: %v", body, !want)
+		}
+	}
+	if a := (arrival{attempt: &attempt{Request: selectOne("cold"), admission: admission{host: w.Host}}}); !a.hasPlace() {
+		t.Error("a client waits too")
+	}
 }

@@ -15,6 +15,7 @@ import (
 	"paddock/internal/base/peer"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
+	"paddock/internal/worker/chore"
 )
 
 const (
@@ -62,6 +63,7 @@ type Config struct {
 	Storage storage.Storage
 	Router  call.Server // reaches any tenant
 	Sweeper func() bool // true on about one worker at a time
+	Crew    *chore.Crew // shares a sweep's work
 	Logger  *slog.Logger
 	// CheckRecord returns once the record is [cluster.Record.Unconfirmed] if it may have gone back.
 	CheckRecord func(context.Context) error
@@ -70,13 +72,15 @@ type Config struct {
 // A Fleet is one worker's share in running one group's migrations everywhere.
 type Fleet struct {
 	Config
-	group string
-	named bool // the user has said which group
+	group    string
+	named    bool // the user has said which group
+	sweeping *sweepChores
 }
 
 // New returns the default group's fleet, which from now on keeps all of cfg.Local's plans current.
 func New(cfg Config) *Fleet {
 	f := &Fleet{Config: cfg}
+	f.sweeping = f.defineSweep()
 	var last *cluster.Record
 	f.Records.OnChange(func(r *cluster.Record) {
 		for _, group := range groupsOf(r) {

@@ -137,7 +137,9 @@ func (m Membership) In(group, tenant string) error {
 	return nil
 }
 
-func (f *Fleet) in(group string) *Fleet { return &Fleet{Config: f.Config, group: group} }
+func (f *Fleet) in(group string) *Fleet {
+	return &Fleet{Config: f.Config, group: group, sweeping: f.sweeping}
+}
 
 // Of returns the fleet of the group that a user has named. With no name, that is the default group.
 func (f *Fleet) Of(ctx context.Context, name string) (*Fleet, error) {

@@ -3,6 +3,7 @@ package migrate
 import (
 	"context"
 	"encoding/json"
+	"reflect"
 
 	"paddock/api"
 	"paddock/internal/base/call"
@@ -36,6 +37,15 @@ type Told struct {
 func ReadOrder(b []byte) (o Order, err error) {
 	err = decode(b, "an order to migrate", &o)
 	return o, err
+}
+
+// IsSweep says whether a request is a sweep's, which asks for nothing but the plan.
+func IsSweep(req *call.Request) bool {
+	if req.Op != call.Migrate {
+		return false
+	}
+	o, err := ReadOrder(req.Body)
+	return err == nil && reflect.DeepEqual(o, Order{Group: o.Group})
 }
 
 // order has a tenant's writer carry out o.

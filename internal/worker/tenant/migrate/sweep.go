@@ -1,25 +1,19 @@
 package migrate
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
-	"paddock/api"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/pulse"
-	"paddock/internal/storage"
 )
 
 const (
 	minSweepPerS = 0.1
 	maxSweepPerS = 10_000
-	// sweepWidth bounds the tenants that a sweep has woken and not yet heard from.
-	sweepWidth = 64
 )
 
 // Run looks after the plans of all groups, each apart, so that a long sweep of one holds up no other.
@@ -70,48 +64,17 @@ func sweepWaits(plan *Plan) string {
 	return ""
 }
 
-// sweep makes one pass, and ends the plan's sweep if it has reached every tenant.
+// sweep makes one pass, and ends the plan's sweep once it has reached every tenant.
 func (f *Fleet) sweep(ctx context.Context) error {
 	record := f.Records.Current()
 	plan, err := PlanOf(record, f.group)
 	if err != nil || plan.SweepPerS == 0 || sweepWaits(plan) != "" {
 		return err
 	}
-	unbroken := true // or else this pass has left tenants out
-	wanted := func() bool {
-		if now := f.Records.Current(); now.Version != record.Version {
-			unbroken, record = unbroken && samePlan(now, record, f.group), now
-		}
-		unbroken = unbroken && ctx.Err() == nil && f.Sweeper()
-		return unbroken
-	}
-	pace := time.NewTicker(time.Duration(float64(time.Second) / plan.SweepPerS))
-	defer pace.Stop()
-
-	var waking errgroup.Group
-	waking.SetLimit(sweepWidth)
-	var missed error
-	_, err = f.each(ctx, "", wanted, func(e storage.Entry) {
-		if e.Unreadable {
-			missed = fmt.Errorf("the head of %s can't be read", e.Name)
-			return
-		}
-		at := f.Local.Progress(e.Head)
-		if _, behind := plan.For(e.Name).Next(at); !behind && !plan.Astray(at) || !wanted() {
-			return
-		}
-		select {
-		case <-ctx.Done():
-		case <-pace.C:
-			waking.Go(func() error {
-				if _, err := f.order(ctx, e.Name, Order{}); api.CodeOf(err) != api.TenantNotFound {
-					return err
-				}
-				return nil // it was deleted since it was listed
-			})
-		}
-	})
-	if err = cmp.Or(waking.Wait(), err, missed); err != nil || !wanted() {
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	p := &pass{Fleet: f, ctx: running, stop: stop, plan: plan, record: record, pace: rate.NewLimiter(rate.Limit(plan.SweepPerS), 1+int(plan.SweepPerS/100))}
+	if err := p.run(); err != nil || !p.wanted() {
 		return err
 	}
 	_, err = f.change(ctx, func(now *Plan) error {

@@ -2,9 +2,14 @@ package migrate
 
 import (
 	"context"
+	"log/slog"
+	"maps"
+	"sync"
 	"testing"
 
 	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/lease"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
@@ -42,5 +47,67 @@ func TestASweepOutlastsOtherChangesOfTheClusterRecord(t *testing.T) {
 	must(nil, f.sweep(ctx))
 	if plan, err := f.freshPlan(ctx); err != nil || plan.SweepPerS != 0 {
 		t.Errorf("got %+v, %v", plan, err)
+	}
+}
+
+// A sweptFleet has tenants that are all behind. Its listings leave the heads unread.
+type sweptFleet struct {
+	failingLocal
+	storage.Storage
+
+	mu       sync.Mutex
+	listings int
+	orders   map[string]int
+}
+
+func (*sweptFleet) Membership(lease.Head) Membership { return Membership{} }
+func (*sweptFleet) Progress(lease.Head) Progress     { return Progress{} }
+
+func (s *sweptFleet) List(ctx context.Context, q storage.Query) (storage.Page, error) {
+	s.listings++
+	page, err := s.Storage.List(ctx, q)
+	for i, e := range page.Entries {
+		page.Entries[i] = storage.Entry{Name: e.Name, Known: true}
+	}
+	return page, err
+}
+
+func (s *sweptFleet) Serve(_ context.Context, req *call.Request) (call.Answer, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.orders[req.Tenant]++; !IsSweep(req) || req.Tenant == "busy" && s.orders["busy"] == 1 {
+		return call.Answer{}, call.Refuse(api.Overloaded, "not now")
+	}
+	return call.Answer{Body: []byte("{}")}, nil
+}
+
+func TestASweepTriesAgainOnlyTheTenantsThatItMissed(t *testing.T) {
+	ctx := t.Context()
+	must := func(_ any, err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	node, err := cluster.Join(cluster.Config{Name: "w0", Role: cluster.Worker, Dir: t.TempDir(), Listen: "127.0.0.1:0", Secret: []byte("a secret for tests only")})
+	must(node, err)
+	defer node.Close()
+	records, err := node.OpenRecord(ctx, memory.New())
+	must(records, err)
+	s := &sweptFleet{Storage: memory.New(), orders: map[string]int{}}
+	for _, name := range []string{"busy", "calm", "deleted"} {
+		must(nil, s.Publish(ctx, name, lease.Head{Version: lease.Version{Lease: 1}, Deleted: name == "deleted"}))
+	}
+	f := New(Config{
+		CheckRecord: neverRewound, Local: s, Storage: s, Router: s, Peers: node.Peers(), Records: records, View: node.View,
+		Sweeper: func() bool { return true }, Logger: slog.New(slog.DiscardHandler),
+	})
+	must(f.store(ctx, func(p *Plan) error {
+		p.Steps, p.SweepPerS = []Step{{Migration: api.Migration{Name: "1", SQL: "CREATE TABLE t(a)"}}}, 1000
+		return nil
+	}))
+	must(nil, f.sweep(ctx))
+	if plan, err := f.freshPlan(ctx); err != nil || plan.SweepPerS != 0 || s.listings != 1 || !maps.Equal(s.orders, map[string]int{"busy": 2, "calm": 1}) {
+		t.Errorf("after %d listings and the orders %v: %+v, %v", s.listings, s.orders, plan, err)
 	}
 }
