@@ -18,7 +18,7 @@ var ErrDamaged = errors.New("the file's UTF-16 is damaged or cut short, or has U
 // NewReader drops a byte order mark, and converts UTF-16 that has one to UTF-8. Other bytes pass unchecked.
 func NewReader(file io.Reader) io.Reader {
 	raw := bufio.NewReader(file)
-	var decode transform.Transformer = unicode.BOMOverride(transform.Nop)
+	decode := unicode.BOMOverride(transform.Nop)
 	mark, err := raw.Peek(1) // UTF-8 has neither 0xfe nor 0xff
 	if err == nil && mark[0] >= 0xfe {
 		decode = transform.Chain(decode, undamaged{})
