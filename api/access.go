@@ -50,7 +50,7 @@ type AuditEvent struct {
 	Time   time.Time `json:"time"` // of the first
 	Count  int       `json:"count"`
 	Worker string    `json:"worker"`
-	// Token is "admin", "monitoring", "named:NAME", "tenant:NAME", or "none" if it was missing or not valid.
+	// Token is "admin", "monitoring", "named:NAME", "issuer:URL", "tenant:NAME", or "none" if it was missing or not valid.
 	Token   string `json:"token"`
 	Subject string `json:"subject,omitempty"` // of the token
 	User    string `json:"user,omitempty"`    // as in [Author]

@@ -71,7 +71,7 @@ type Change struct {
 
 // An Author says who made a commit.
 type Author struct {
-	// Token is "admin", "named:NAME", or "paddock" for a migration or a repair. It is empty for one of the tenant's own.
+	// Token is "admin", "named:NAME", "issuer:URL", or "paddock" for a migration or a repair. It is empty for one of the tenant's own.
 	Token   string `json:"token,omitempty"`
 	Subject string `json:"subject,omitempty"` // of the token
 	User    string `json:"user,omitempty"`    // as the sender claimed it, in [HeaderUser]

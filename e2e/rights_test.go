@@ -139,5 +139,6 @@ func TestNoTokenIsNarrowBeforeTheFourthLevel(t *testing.T) {
 	for _, options := range []string{`{"subject": "ann"}`, `{"no_schema": true}`, `{"allow": ["t:read"]}`} {
 		s.admin("POST /v1/tenants/acme/tokens", options).refused(api.Conflict).has("needs level 4")
 	}
+	s.admin("POST /v1/issuers", "{}").refused(api.Conflict).has("needs level 4")
 	s.admin("DELETE /v1/tenants/acme/tokens?subject=ann", "").refused(api.Conflict).has("needs level 4")
 }

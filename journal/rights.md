@@ -44,6 +44,15 @@ A change of schema could be audited in three places. The worker that takes a req
 The writer knows for certain, by SQLite's schema cookie, which rises even if a trigger is dropped and put back. It syncs the event to its own disk before it appends the record.
 If that disk is lost within a second, so is the event, like any other. The commit's author is still in the tenant's history then.
 
+## Issuers
+
+`go-oidc` does discovery and checks the claims, and `go-jose` reads the keys. The first library's own cache of keys was not used. It fetches again for every unknown key id, never drops a key by itself,
+and is empty after a restart, so an issuer that is down would stop valid tokens. The keys are in the cluster record instead, and each worker also keeps what it has fetched, so that a rotation needs no storage.
+
+A token whose key is unknown gets 503 if its issuer can't be asked, and 401 only if the keys at hand are later than the token. A wrong 401 signs a user out, and a wrong 503 costs a retry.
+
+An issuer's token has no epoch. But epochs are already drawn from the time, so its `iat` is compared with them.
+
 ## Tests
 
 `TestRandomStatementsShowAndChangeNothingForbidden` runs random statements under random rights on two tenants that differ only in what may not be read, and on plain SQLite.

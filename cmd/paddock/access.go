@@ -34,6 +34,13 @@ func scopeNames(scopes []api.Scope) string {
 	return strings.Join(names, ",")
 }
 
+func scopesNamed(names []string) (scopes []api.Scope) {
+	for _, name := range names {
+		scopes = append(scopes, api.Scope(strings.TrimSpace(name)))
+	}
+	return scopes
+}
+
 func (conn *connection) tokenCreate() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "create NAME",
@@ -43,11 +50,7 @@ func (conn *connection) tokenCreate() *cobra.Command {
 	}
 	names := cmd.Flags().StringSlice("scope", nil, "what it may do: some of "+scopeNames(api.Scopes()))
 	return conn.command(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
-		var scopes []api.Scope
-		for _, name := range *names {
-			scopes = append(scopes, api.Scope(strings.TrimSpace(name)))
-		}
-		token, err := c.CreateNamedToken(cmd.Context(), args[0], scopes...)
+		token, err := c.CreateNamedToken(cmd.Context(), args[0], scopesNamed(*names)...)
 		if err != nil {
 			return err
 		}
@@ -108,7 +111,7 @@ func addAuditFlags(cmd *cobra.Command) func(now func() (time.Time, error)) (clie
 	since := cmd.Flags().String("since", "24h", "from this `time`, or this long ago")
 	until := cmd.Flags().String("until", "", "up to this `time`, or this long ago (default now)")
 	cmd.Flags().StringVar(&q.Tenant, "tenant", "", "only what concerns this tenant")
-	cmd.Flags().StringVar(&q.Token, "by", "", "only this `token`: admin, named:NAME, tenant:NAME, monitoring or none")
+	cmd.Flags().StringVar(&q.Token, "by", "", "only this `token`: admin, named:NAME, issuer:URL, tenant:NAME, monitoring or none")
 	return func(now func() (time.Time, error)) (_ client.AuditQuery, err error) {
 		if q.Since, err = parseTime("--since", *since, now); err == nil && *until != "" {
 			q.Until, err = parseTime("--until", *until, now)

@@ -33,6 +33,7 @@ func (w *worker) followKeys() *token.Authority {
 	})
 	tokens.Clock, tokens.Sure = w.clock, w.node.InTerm
 	tokens.KeyOf = func(id clusterid.ID) []byte { return id.Key(w.Node.Secret) }
+	w.followIssuers(tokens)
 	var mu sync.Mutex // so that the last to set the ring has read the latest
 	follow := func() {
 		mu.Lock()

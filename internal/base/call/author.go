@@ -1,13 +1,15 @@
 package call
 
 import (
+	"cmp"
+
 	"paddock/api"
 	"paddock/internal/base/wire"
 )
 
 // Author returns that of the request's commit.
 func (q *Request) Author() api.Author {
-	return api.Author{Token: q.Grant.Source.Token, Subject: q.Grant.Subject, User: q.User}
+	return api.Author{Token: q.Grant.Source.Token, Subject: cmp.Or(q.Grant.Subject, q.Grant.Source.Subject), User: q.User}
 }
 
 // AppendAuthor encodes one onto b. The zero Author takes no bytes.

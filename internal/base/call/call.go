@@ -69,18 +69,20 @@ type Grant struct {
 	// These are set only from level 4.
 	Rights  rights.Rights `leveltest:"zero"`
 	Subject string        `leveltest:"zero"` // whom a tenant's token was made for, if it says
-	Issued  uint64        `leveltest:"zero"` // the epoch of the subject's last revocation before it was made
+	Issued  uint64        `leveltest:"zero"` // the epoch of the subject's last revocation before it was made, or for an issuer's [EpochAt] its time
 }
 
 // A Source names what a token depends on, so that the writer can tell whether it has
 // ended since it was checked. The zero value is for a worker's own requests.
 type Source struct {
 	Kind    SourceKind
-	Number  int    // of the key, the admin token's generation, or the named token's id
+	Number  int    // of the key, the admin token's generation, or the named token's or the issuer's id
 	Checked uint64 // the version of the record by which it was found valid
-	Expires int64  `json:"-"` // Unix seconds, or 0 for never. Only a tenant's token has one
+	Expires int64  `json:"-"` // Unix seconds, or 0 for never. Only a tenant's token or an issuer's has one
 	// Token is that of an [api.Author]. It is set only from level 4.
 	Token string `json:",omitempty" leveltest:"zero"`
+	// Subject is that of an issuer's token for an operator, whose calls make their own grants. It travels as the grant's.
+	Subject string `json:",omitempty" leveltest:"zero"`
 }
 
 // A SourceKind is a kind of token.
@@ -91,6 +93,7 @@ const (
 	SigningKey SourceKind = iota + 1
 	AdminToken
 	NamedToken
+	IssuedToken // an issuer's, from level 4. It names its tenant, and has no id or epoch of that
 )
 
 // A Request is one attempt at one client request.

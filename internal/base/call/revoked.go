@@ -4,10 +4,22 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
+	"time"
 
 	"paddock/api"
 	"paddock/internal/base/lease"
 )
+
+// UnorderedEpochs is the highest that earlier releases draw. Those above it only rise.
+const UnorderedEpochs = 1 << 52
+
+// EpochAt returns the least epoch that a revocation draws at that time.
+func EpochAt(t time.Time) uint64 { return UnorderedEpochs + uint64(max(t.UnixMicro(), 1)) }
+
+// ByName says whether the grant is for whichever tenant has the name when the request is sent.
+func (g Grant) ByName() bool {
+	return (g.Admin || g.Source.Kind == IssuedToken) && g.ID == lease.TenantID{}
+}
 
 // A Validity is what a tenant judges its tokens by.
 type Validity struct {
@@ -23,6 +35,10 @@ func (v Validity) Floor(subject string) uint64 { return max(v.Epoch, v.Revoked.E
 func (g Grant) Check(v Validity) error {
 	switch {
 	case g.Admin:
+	case g.Source.Kind == IssuedToken:
+		if g.Issued < v.Floor(g.Subject) {
+			return Refuse(api.Unauthorized, "the tenant's tokens for the subject %q were revoked after this one was made; ask its issuer for a new one", g.Subject)
+		}
 	case g.ID != v.ID:
 		return Refuse(api.Unauthorized, "the token is for an earlier tenant of this name, which was deleted; make a new token")
 	case g.Epoch != v.Epoch:

@@ -140,6 +140,17 @@ func (r Rights) On(table string) (allowed Actions) {
 // ReadsAll says whether every table may be read.
 func (r Rights) ReadsAll() bool { return r.On(AnyTable)&Read != 0 }
 
+// Within returns what both a list and other rights allow.
+func (r Rights) Within(other Rights) Rights {
+	tables := map[string]Actions{}
+	for _, list := range []Rights{r, other} {
+		for name := range list.tables() {
+			tables[name] = r.On(name) & other.On(name)
+		}
+	}
+	return listOf(tables)
+}
+
 // Texts returns what [Parse] would make this list of.
 func (r Rights) Texts() (texts []string) {
 	for name, actions := range r.tables() {

@@ -32,6 +32,12 @@ func FuzzParse(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		Rights(text).On("a") // a malformed list must not panic
 		got, err := Parse(strings.Split(text, ";"))
+		other, _ := Parse([]string{"*:read", "a:insert", "b:delete"})
+		for _, table := range []string{"a", "b", "c", AnyTable} {
+			if both := got.Within(other); both.On(table) != got.On(table)&other.On(table) || both != other.Within(got) {
+				t.Errorf("%q within %q is %q", got.Texts(), other.Texts(), both.Texts())
+			}
+		}
 		if again, _ := Parse(got.Texts()); got == Full || err == nil && again != got {
 			t.Errorf("%q gave %q, and that %q", text, got, again)
 		}

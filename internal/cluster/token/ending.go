@@ -48,6 +48,11 @@ func (r Ring) EndedSince(before Ring, at int64) (ended []Ending) {
 			ended = append(ended, Ending{At: at, Kind: call.NamedToken, Number: t.ID})
 		}
 	}
+	for _, i := range before.Issuers {
+		if r.issuer(i.ID) == nil {
+			ended = append(ended, Ending{At: at, Kind: call.IssuedToken, Number: i.ID})
+		}
+	}
 	for _, key := range r.Retired {
 		if !slices.Contains(before.Retired, key) {
 			e := Ending{At: at, Kind: call.SigningKey, Number: key, Next: r.Signing}
@@ -85,6 +90,8 @@ func (r *Ring) end(e Ending) bool {
 		return true
 	case e.Kind == call.NamedToken && r.named(e.Number) != nil:
 		return r.Revoke(r.named(e.Number).Name)
+	case e.Kind == call.IssuedToken:
+		return r.issuer(e.Number) != nil && r.RemoveIssuers(func(i Issuer) bool { return i.ID == e.Number })
 	case e.Kind != call.SigningKey || e.Origin != r.origin(e.source()):
 		return false
 	case r.Signing == e.Number:

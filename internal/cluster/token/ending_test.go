@@ -3,6 +3,7 @@ package token
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -82,5 +83,20 @@ func TestATenantsEndingCoversEarlierNamesakesAndNoLaterOne(t *testing.T) {
 		if e.Follows(stored) != want {
 			t.Errorf("%+v", stored)
 		}
+	}
+}
+
+func TestAnOldRecordRevivesNoIssuer(t *testing.T) {
+	var before Ring
+	for id := 1; id <= 2; id++ {
+		if err := before.AddIssuer(Issuer{ID: id, Issuer: api.Issuer{Audience: strconv.Itoa(id)}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	after, old := before, before
+	after.RemoveIssuers(func(i Issuer) bool { return i.ID == 1 })
+	old.End(after.EndedSince(before, 1))
+	if old.Check(call.Source{Kind: call.IssuedToken, Number: 1}) == nil || old.Check(call.Source{Kind: call.IssuedToken, Number: 2}) != nil {
+		t.Errorf("the old ring has %+v", old.Issuers)
 	}
 }

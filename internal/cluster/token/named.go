@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"paddock/api"
+	"paddock/internal/base/call"
 )
 
 const (
@@ -86,6 +87,11 @@ func (a *Authority) namedID(text string) (int, bool) {
 	return id, err == nil && hmac.Equal([]byte(text), []byte(a.Named(id)))
 }
 
+func (c *Claims) takeScopes(of *Named) {
+	c.Named, c.Rebuilds = of, slices.Contains(of.Scopes, api.ScopeRebuild)
+	c.Admin = c.Rebuilds || slices.Contains(of.Scopes, api.ScopeSQL)
+}
+
 // Allows says whether the token may make a call of that scope. The scope "" is the admin token's alone.
 func (c Claims) Allows(scope api.Scope) bool {
 	if c.Named != nil {
@@ -97,6 +103,8 @@ func (c Claims) Allows(scope api.Scope) bool {
 // Who names the token for the audit log.
 func (c Claims) Who() string {
 	switch {
+	case c.Source.Kind == call.IssuedToken:
+		return c.Source.Token
 	case c.Named != nil:
 		return "named:" + c.Named.Name
 	case c.Admin:

@@ -22,6 +22,8 @@ type Ring struct {
 
 	Named []Named `json:"named,omitempty"` // by name
 
+	Issuers []Issuer `json:"issuers,omitempty"` // only from level 4
+
 	Withheld []int `json:"withheld,omitempty"` // a backup's keys that its restore didn't keep, and that nobody has retired
 
 	Retired []int `json:"retired,omitempty"` // the latest that were. Numbers have gaps, so nothing else tells those from a slip
@@ -140,6 +142,10 @@ func (r *Ring) judge(s call.Source) (early bool, _ error) {
 	case call.NamedToken:
 		if r.named(s.Number) == nil {
 			return true, api.Errorf(api.Unauthorized, "the named token was revoked")
+		}
+	case call.IssuedToken:
+		if r.issuer(s.Number) == nil {
+			return false, api.Errorf(api.Unauthorized, "the token's issuer was removed")
 		}
 	}
 	return false, nil

@@ -30,6 +30,7 @@ import (
 	"paddock/internal/base/level"
 	"paddock/internal/base/rights"
 	"paddock/internal/base/stack"
+	"paddock/internal/cluster/issuer"
 )
 
 const (
@@ -88,7 +89,11 @@ type Authority struct {
 	// KeyOf returns what another cluster with this one's secret derives its tokens from. A ring with [Origin]s needs it set before any use.
 	KeyOf func(clusterid.ID) []byte
 
+	// Fetched, if it is set before any use, hears of each fetch of an issuer's keys. It must not block.
+	Fetched func(from *Issuer, keys issuer.Keys, err error)
+
 	secret  []byte
+	fetches fetches
 	ring    atomic.Pointer[Ring]
 	stored  refresher
 	watches sync.Map                                 // of *watch
@@ -96,10 +101,19 @@ type Authority struct {
 	keys    *hint.Cache[keyName, ed25519.PrivateKey] // and deriving its key as much again
 }
 
-// verified is what a genuine token says, for as long as the ring gives its key the same origin.
+// verified is what a genuine token says, for as long as the ring gives its key the same origin, or its issuer has the same keys.
 type verified struct {
 	Claims
 	origin clusterid.ID
+	keys   string
+}
+
+func (a *Authority) stillHolds(v *verified, ring *Ring) bool {
+	if v.Source.Kind != call.IssuedToken {
+		return v.origin == ring.origin(v.Source)
+	}
+	from := ring.issuer(v.Source.Number)
+	return from != nil && a.KeysOf(from).Set == v.keys
 }
 
 type keyName struct {
@@ -172,7 +186,7 @@ func (p payload) sign(secret []byte, key int) (string, error) {
 	return t.SignedString(signingKey(secret, key))
 }
 
-// ErrNewer means that a token is genuine, but only storage can say whether it is valid.
+// ErrNewer means that a token is genuine, but only storage can say whether it is valid. Or only its issuer can.
 var ErrNewer = errors.New("this worker's keys may be too old to judge the token")
 
 // Check returns what the token allows. It keeps no reference to text.
@@ -180,6 +194,16 @@ func (a *Authority) Check(ctx context.Context, text []byte) (Claims, error) {
 	claims, err := a.CheckNow(text)
 	if !errors.Is(err, ErrNewer) {
 		return claims, err
+	}
+	_, _, err = a.check(text, a.ring.Load())
+	if unknown, is := errors.AsType[*unknownKeyError](err); is {
+		late := a.fetchFor(ctx, unknown)
+		if claims, _, err = a.check(text, a.ring.Load()); err != nil || !a.Unsure() {
+			if errors.As(err, &unknown) && late != nil {
+				err = late
+			}
+			return claims, err
+		}
 	}
 	ring, failure := a.stored.latest(ctx)
 	if failure != nil {
@@ -230,13 +254,15 @@ func (a *Authority) checkExpiry(s call.Source) error {
 func (a *Authority) check(text []byte, ring *Ring) (_ Claims, early bool, err error) {
 	sum := sha256.Sum256(text)
 	known, ok := a.cache.Get(sum)
-	c := known.Claims
-	if !ok || known.origin != ring.origin(c.Source) {
-		if c, err = a.verifyAside(string(text), ring); err != nil {
-			return Claims{}, false, api.Errorf(api.Unauthorized, "the token is not valid for this cluster: %v", err)
+	if !ok || !a.stillHolds(&known, ring) {
+		if known, err = a.verifyAside(string(text), ring); err != nil {
+			_, early = errors.AsType[*unknownKeyError](err)
+			return Claims{}, early || errors.Is(err, errNoIssuer) && a.Unsure(), invalidError{err}
 		}
-		a.cache.Put(sum, verified{c, ring.origin(c.Source)})
+		known.origin = ring.origin(known.Source)
+		a.cache.Put(sum, known)
 	}
+	c := known.Claims
 	if early, err := ring.judge(c.Source); err != nil {
 		return Claims{}, early, err
 	}
@@ -244,9 +270,7 @@ func (a *Authority) check(text []byte, ring *Ring) (_ Claims, early bool, err er
 		return Claims{}, false, err
 	}
 	if c.Source.Kind == call.NamedToken {
-		c.Named = ring.named(c.Source.Number)
-		c.Rebuilds = slices.Contains(c.Named.Scopes, api.ScopeRebuild)
-		c.Admin = c.Rebuilds || slices.Contains(c.Named.Scopes, api.ScopeSQL)
+		c.takeScopes(ring.named(c.Source.Number))
 	}
 	if c.Source.Checked = ring.Version; c.Tenant == "" && level.Has(level.Fourth) {
 		c.Source.Token = c.Who()
@@ -255,12 +279,28 @@ func (a *Authority) check(text []byte, ring *Ring) (_ Claims, early bool, err er
 }
 
 // verifyAside is verify, which needs twice the stack that a connection otherwise does.
-func (a *Authority) verifyAside(text string, ring *Ring) (c Claims, err error) {
-	stack.Aside(func() { c, err = a.verify(text, ring) })
-	return c, err
+func (a *Authority) verifyAside(text string, ring *Ring) (v verified, err error) {
+	stack.Aside(func() {
+		if v.Claims, err = a.verify(text, ring); err == nil || len(text) > maxLength {
+			return
+		}
+		if issued, is := issuer.Read(text); is { // none of the cluster's own names an issuer
+			v, err = a.verifyIssued(issued, ring)
+		}
+	})
+	return v, err
 }
 
-// verify checks a token's signature. It may have expired, or been rotated out.
+// An invalidError is an [api.Error] that keeps its cause.
+type invalidError struct{ cause error }
+
+func (e invalidError) Error() string { return e.Unwrap()[0].Error() }
+
+func (e invalidError) Unwrap() []error {
+	return []error{api.Errorf(api.Unauthorized, "the token is not valid for this cluster: %v", e.cause), e.cause}
+}
+
+// verify checks the signature of one of the cluster's own tokens. It may have expired, or been rotated out.
 func (a *Authority) verify(text string, ring *Ring) (c Claims, err error) {
 	if len(text) > maxLength {
 		return c, errors.New("it is too long")
@@ -286,7 +326,7 @@ func (a *Authority) verify(text string, ring *Ring) (c Claims, err error) {
 	}
 	id, _ := t.Header["kid"].(string)
 	key, err := strconv.Atoi(id)
-	if err != nil {
+	if err != nil || p.Issuer != "" {
 		return c, errors.New("it names no key")
 	}
 	source := call.Source{Kind: call.SigningKey, Number: key}

@@ -23,7 +23,7 @@ func (a *attempt) authorize() error {
 		return call.Refuse(api.TenantNotFound, "the tenant that had lease %d was deleted, and another has its name", a.Meant)
 	case a.Meant > a.t.tenure.Route().Lease && level.Has(level.Fourth): // its caller may take it for a txid, and the present for the past
 		return call.Refuse(api.TenantNotFound, "the tenant has had no lease %d. To read txid %[1]d, write %s", a.Meant, api.Point{AtTXID: new(uint64(a.Meant))}.Name(a.Tenant))
-	case g.Admin && g.ID == lease.TenantID{} && a.predatesTenant():
+	case g.ByName() && a.predatesTenant():
 		return &call.Refusal{Code: api.TenantNotFound, Message: "the tenant was deleted, and another has its name", Route: a.t.tenure.Route()}
 	case g.Admin && (g.ID == lease.TenantID{} || g.ID == a.t.id):
 		return nil

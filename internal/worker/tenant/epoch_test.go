@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"paddock/internal/base/call"
 )
 
 func TestATenantThatHasGoneBackPassesTheEpochsOfRapidRevocations(t *testing.T) {
@@ -20,10 +22,10 @@ func TestATenantThatHasGoneBackPassesTheEpochsOfRapidRevocations(t *testing.T) {
 }
 
 func TestANewEpochIsAboveAllEarlierOnes(t *testing.T) {
-	for _, s := range []Settings{{}, {Epoch: UnorderedEpochs}, {Epoch: 1 << 60}} {
+	for _, s := range []Settings{{}, {Epoch: call.UnorderedEpochs}, {Epoch: 1 << 60}} {
 		for range 100 {
 			before := s.Epoch
-			if endTokens(&s, ""); s.Epoch <= max(before, UnorderedEpochs) {
+			if endTokens(&s, ""); s.Epoch <= max(before, call.UnorderedEpochs) {
 				t.Fatalf("%d follows %d", s.Epoch, before)
 			}
 		}

@@ -379,7 +379,10 @@ func (a *attempt) mayWrite() error {
 	return call.Refuse(api.Conflict, "%s", plan.Remedy(a.Tenant, at))
 }
 
-func (a *attempt) mayRepair() bool { return a.Grant.Admin && a.Grant.Source.Kind != call.NamedToken }
+func (a *attempt) mayRepair() bool {
+	kind := a.Grant.Source.Kind
+	return a.Grant.Admin && kind != call.NamedToken && kind != call.IssuedToken
+}
 
 // mayRun refuses even an application's reads on a tenant that [migrate.Plan.AwaitsConfirmation], and until it has caught up afterwards.
 // That may be every cold one, with rows in the old units. A transaction may still end until the tenant has been found waiting: a baton

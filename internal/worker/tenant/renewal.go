@@ -13,12 +13,13 @@ import (
 // A cursorName is a request's id, and its rights. Only a token with the same rights can renew it.
 type cursorName struct {
 	id     uint64
+	tenant string
 	rights call.Grant
 }
 
 func (a *attempt) cursorName() cursorName {
-	name := cursorName{uint64(a.Tag.ID), a.Grant}
-	name.rights.Source = call.Source{}
+	name := cursorName{uint64(a.Tag.ID), a.Tenant, a.Grant}
+	name.rights.Source, name.rights.Issued = call.Source{}, 0
 	return name
 }
 

@@ -17,12 +17,9 @@ import (
 // A head whose Publish failed may have won, so none may go back behind it.
 var errLaterCheckpoint = errors.New("the tenant's files are damaged, and its last checkpoint hasn't been published")
 
-// UnorderedEpochs is the highest that earlier releases draw. Those above it only rise.
-const UnorderedEpochs = 1 << 52
-
 // epochAfter goes by the time, or by chance if the clock is behind, so that a tenant that has gone back passes the epochs that it had, and meets none.
 func epochAfter(last uint64) uint64 {
-	if now := UnorderedEpochs + uint64(max(time.Now().UnixMicro(), 1)); now > last {
+	if now := call.EpochAt(time.Now()); now > last {
 		return now
 	}
 	return last + 1 + rand.Uint64N(1<<20)

@@ -12,7 +12,6 @@ import (
 	"paddock/internal/base/level"
 	"paddock/internal/base/parallel"
 	"paddock/internal/cluster/token"
-	"paddock/internal/worker/tenant"
 	"paddock/internal/worker/tenant/settings"
 )
 
@@ -42,7 +41,7 @@ func (t *Tenants) revoke(ctx context.Context, name, subject string) error {
 	if err != nil {
 		return api.Errorf(api.OutcomeUnknown, "the tokens are revoked, but only storage knows that, so try again: %v", err)
 	}
-	if ending, known := endingOf(name, subject, after.Head, t.Fleet.Tokens.Clock.Now().UnixMilli()); known && ending.Epoch > tenant.UnorderedEpochs {
+	if ending, known := endingOf(name, subject, after.Head, t.Fleet.Tokens.Clock.Now().UnixMilli()); known && ending.Epoch > call.UnorderedEpochs {
 		t.Fleet.Node.SpreadEndings(ctx, ending)
 	}
 	return nil

@@ -25,8 +25,8 @@ type holders struct {
 	id    lease.TenantID
 	epoch uint64
 
-	subject string
-	issued  uint64
+	tenant, subject string
+	issued          uint64
 }
 
 // vouch asks the tenant, if the token is a tenant's.
@@ -44,7 +44,11 @@ func (r *request) checkToken() {
 		return
 	}
 	var name string
-	if !r.Grant.Admin {
+	switch {
+	case r.Grant.Admin:
+	case r.Grant.ByName():
+		name = r.caller.Tenant + "/"
+	default:
 		name = fmt.Sprint(r.Grant.ID, "/", r.Grant.Epoch)
 	}
 	r.end(call.Answer{Body: hrana.TokenAccepted(name)}, nil)
@@ -77,7 +81,7 @@ func (u *guardedUpload) check() error {
 	if u.read <= admit.FreeBody || r.file == nil && !u.crowded && time.Since(u.began) < vouchedFor {
 		return nil
 	}
-	who := holders{r.Grant.ID, r.Grant.Epoch, r.Grant.Subject, r.Grant.Issued}
+	who := holders{r.Grant.ID, r.Grant.Epoch, r.caller.Tenant, r.Grant.Subject, r.Grant.Issued}
 	if at, ok := r.entry.vouched.Get(who); ok && time.Since(at) < vouchedFor {
 		return nil
 	}

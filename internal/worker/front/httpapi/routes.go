@@ -76,6 +76,11 @@ func (s *Server) routes() {
 	s.admin("GET /v1/tokens/named", whole(http.StatusOK, s.Fleet.NamedTokens))
 	s.adminReading("PUT /v1/tokens/named/{name}", withBody(http.StatusCreated, s.Fleet.CreateNamedToken))
 	s.admin("DELETE /v1/tokens/named/{name}", done(s.Fleet.RevokeNamedToken))
+	s.admin("GET /v1/issuers", whole(http.StatusOK, s.Fleet.Issuers))
+	s.adminReading("POST /v1/issuers", withBody(http.StatusCreated, unnamed(s.Fleet.AddIssuer)))
+	s.admin("DELETE /v1/issuers", func(w *exchange, r *http.Request) error {
+		return w.reply(http.StatusNoContent, nil, s.Fleet.RemoveIssuer(r.Context(), r.FormValue("url"), r.FormValue("audience")))
+	}, "url", "audience")
 	s.admin("GET /v1/audit", s.readAudit, "since", "until", "tenant", "token")
 
 	s.groupRoutes()

@@ -19,6 +19,7 @@ import (
 
 // fieldsOf has the fields that each call uses. A call that isn't here takes none.
 var fieldsOf = map[string]string{
+	"POST /v1/issuers":                    "url audience tenant_claim allow rights_claim schema scope_claim scopes",
 	"POST /v1/nodes/{node}/remove":        "accept_loss",
 	"POST /v1/accept-loss":                "tenants all stores",
 	"POST /v1/store-groups":               "stores",
