@@ -26,7 +26,7 @@ var fieldsOf = map[string]string{
 	"PUT /v1/settings":                    "retention_s concurrent commit_disks",
 	"PUT /v1/tenants/{name}":              "template group",
 	"POST /v1/tenants/{name}/undelete":    "id as at_txid at_time at_tag",
-	"POST /v1/tenants/{name}/tokens":      "read_only changes expires_in_s",
+	"POST /v1/tenants/{name}/tokens":      "read_only changes expires_in_s subject allow no_schema",
 	"POST /v1/tenants/{name}/move":        "to",
 	"POST /v1/tenants/{name}/fork":        "name at_txid at_time branch expires_in_s at_tag",
 	"POST /v1/tenants/{name}/restore":     "at_txid at_time undoes at_tag",
