@@ -56,6 +56,14 @@ func (t *Table) Served(node string, now time.Duration) {
 	p.servedAt, p.failedAt = now, longAgo
 }
 
+// Lost notes that a request has had no answer from the worker. That begins a recovery.
+func (t *Table) Lost(node string, now time.Duration) {
+	t.DialFailed(node)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.beginRecovery(now)
+}
+
 // Shedding notes that the worker has refused a request for having too many.
 func (t *Table) Shedding(node string, now time.Duration) {
 	t.mu.Lock()
@@ -77,6 +85,7 @@ func (t *Table) SetCrawls(node string, crawls bool, now time.Duration) {
 // News says how a node seems, and how long ago each thing was last noted of it.
 type News struct {
 	Reachable, Ready, Crawls                 bool
+	Recovering                               bool // from the loss of any worker
 	Heard, Served, Shedding, Failed, Crawled time.Duration
 }
 
@@ -87,7 +96,7 @@ func (t *Table) News(node string, now time.Duration) News {
 	p := t.peer(node)
 	return News{
 		Reachable: p.reach == reachable, Ready: !p.unready && !p.lapses.flapping(now), Crawls: p.crawls, Crawled: now - p.crawledAt,
-		Heard: now - p.answeredAt, Served: now - p.servedAt, Shedding: now - p.sheddingAt, Failed: now - p.failedAt,
+		Heard: now - p.answeredAt, Served: now - p.servedAt, Shedding: now - p.sheddingAt, Failed: now - p.failedAt, Recovering: now < t.recoveredAt,
 	}
 }
 

@@ -8,8 +8,8 @@ import (
 	"paddock/internal/base/timing"
 )
 
-// A recovery is the first [timing.Recovery] after a partner has gone down. The worker then has a backlog that will end
-// by itself, unlike a flood's. As long again passes before the next, so partners that keep failing don't make it the rule.
+// A recovery is the first [timing.Recovery] after a worker has gone down. Its partners and its clients then have a backlog that
+// will end by itself, unlike a flood's. As long again passes before the next, so workers that keep failing don't make it the rule.
 type recovery struct {
 	recovering  atomic.Bool
 	recoveredAt time.Duration // when the last one ended, or will
@@ -17,10 +17,16 @@ type recovery struct {
 
 func (t *Table) noteRecovery() {
 	lost := func(p *partner) bool { return p.Down && t.tickAt-p.Since < timing.Silence && t.watched(p) }
-	if (t.recoveredAt == 0 || t.tickAt >= t.recoveredAt+timing.Recovery) && slices.ContainsFunc(t.partners, lost) {
-		t.recoveredAt = t.tickAt + timing.Recovery
+	if slices.ContainsFunc(t.partners, lost) {
+		t.beginRecovery(t.tickAt)
 	}
 	t.recovering.Store(t.tickAt < t.recoveredAt)
+}
+
+func (r *recovery) beginRecovery(now time.Duration) {
+	if r.recoveredAt == 0 || now >= r.recoveredAt+timing.Recovery {
+		r.recoveredAt = now + timing.Recovery
+	}
 }
 
 // Recovering says whether a partner has lately gone down. It takes no lock.

@@ -30,7 +30,7 @@ func (s *Sender) Start(ctx context.Context, r *Request, to Recipient) {
 	} else if h.place = h.to.tryEnter(r); h.entered {
 		h.send(r.began)
 	} else {
-		h.to.gate.Queue(s.joinLine(r, false), h.decided)
+		h.to.gate.Queue(s.joinLine(h.to.worker, r, false), h.decided)
 	}
 }
 

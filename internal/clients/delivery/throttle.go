@@ -219,7 +219,7 @@ func (s *Sender) throttled(ctx context.Context, to *way, r *Request, inDoubt boo
 	p := r.head.place
 	if r.head.to == nil {
 		if p = t.tryEnter(r); !p.entered {
-			turn, err := t.gate.Await(ctx, s.joinLine(r, inDoubt))
+			turn, err := t.gate.Await(ctx, s.joinLine(w, r, inDoubt))
 			p = place{turn: turn, entered: err == nil, waited: true}
 		}
 	}
@@ -248,7 +248,7 @@ func (s *Sender) throttled(ctx context.Context, to *way, r *Request, inDoubt boo
 }
 
 // joinLine notes that a request has to wait for a place, and says for how long it may.
-func (s *Sender) joinLine(r *Request, inDoubt bool) pace.Work {
+func (s *Sender) joinLine(w *picker.Worker, r *Request, inDoubt bool) pace.Work {
 	patience := pace.MaxWait
 	s.backlog.join(r)
 	if s.backlog.floodedSince(r.began) {
@@ -260,7 +260,11 @@ func (s *Sender) joinLine(r *Request, inDoubt bool) pace.Work {
 	if s.config.KeepPromise {
 		patience = min(patience, time.Until(r.within(s.config.RetryFor))/2)
 	}
-	return pace.Work{Rank: pace.Open, Tenant: r.owner(), Patience: max(patience, 1), UnderWay: inDoubt}
+	work := pace.Work{Rank: pace.Open, Tenant: r.owner(), Patience: max(patience, 1), UnderWay: inDoubt}
+	if w.Recovering() { // by their shares, the busiest tenants would wait until the whole backlog had gone
+		work.InOrder, work.UnderWay = true, inDoubt || r.Attempts > 1 || r.parks
+	}
+	return work
 }
 
 // turnedAway decides about a request that got no place. A line also forms behind a slow link, with nothing

@@ -4,6 +4,7 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -91,4 +92,46 @@ func TestAFloodsWindowsStayNarrowUntilTheWorkerIsCalm(t *testing.T) {
 			t.Errorf("it has left windows of %v and %v", direct.gate.Size(), indirect.gate.Size())
 		}
 	})
+}
+
+func TestAFailuresBacklogGoesInOrderAndAFloodByShares(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		name          string
+		failed, sheds bool
+		want          string
+	}{
+		{"calm", false, false, "light"},
+		{"after a failure", true, false, "left"},
+		{"after a failure in a flood", true, true, "light"},
+	} {
+		s, _ := New(Config{URLs: []string{"http://127.0.0.1:1", "http://127.0.0.1:2"}, RetryFor: timing.Hold, MaxConns: 1})
+		survivor := s.workers.Worker(s.config.URLs[0])
+		if c.failed {
+			s.workers.Worker(s.config.URLs[1]).Fail()
+		}
+		if c.sheds {
+			survivor.Shedding()
+		}
+		gate := newThrottle(1, &s.backlog).gate
+		turn, _ := gate.TryEnter()
+		var order []string
+		queue := func(name string, r *Request) {
+			r.began = time.Now()
+			gate.Queue(s.joinLine(survivor, r, false), func(next pace.Turn, _ bool) { order, turn = append(order, name), next })
+		}
+		for range 100 {
+			queue("busy", &Request{Tenant: "busy", Attempts: 1})
+		}
+		queue("light", &Request{Tenant: "light", Attempts: 1})
+		queue("left", &Request{Tenant: "busy", Attempts: 2})
+		for range 102 {
+			last := turn
+			last.End(pace.Unfelt)
+		}
+		if light := slices.Index(order, "light"); c.want == "light" && light > 10 || c.want == "left" && (order[0] != "left" || light != 101) {
+			t.Errorf("%s: the order was %v", c.name, order)
+		}
+		s.Close()
+	}
 }

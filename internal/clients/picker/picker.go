@@ -201,7 +201,13 @@ func (w *Worker) Served() { w.picker.health.Served(w.URL, w.picker.now()) }
 func (w *Worker) Shedding() { w.picker.health.Shedding(w.URL, w.picker.now()) }
 
 // Fail makes the Picker avoid the worker until it answers again.
-func (w *Worker) Fail() { w.picker.health.DialFailed(w.URL) }
+func (w *Worker) Fail() { w.picker.health.Lost(w.URL, w.picker.now()) }
+
+// Recovering says whether a queue for this worker is a failure's backlog, which will end, and not a flood's.
+func (w *Worker) Recovering() bool {
+	news := w.news()
+	return news.Recovering && news.Shedding > 2*health.ClientSilence
+}
 
 // Survives says whether the worker is fit for requests, and has been heard lately.
 func (w *Worker) Survives() bool { return w.news().Heard < health.Lately && w.usable() }

@@ -80,7 +80,7 @@ func (d ward) expectWaits(from, until, most time.Duration) {
 	}
 }
 
-// expectCure fails unless only the sick went out, all are back, and the last ten seconds were as calm as the first.
+// expectCure fails unless only the sick went out, all are back, and the cluster is calm again.
 func (d ward) expectCure() {
 	var names []string
 	for _, k := range d.sick {
@@ -89,6 +89,11 @@ func (d ward) expectCure() {
 	if out := slices.Sorted(maps.Keys(d.convicted)); !slices.Equal(out, names) || len(d.verdicts()) > 0 {
 		d.fail("%v went out, and now there are the verdicts %v", out, d.verdicts())
 	}
+	d.expectCalm()
+}
+
+// expectCalm fails unless the load and the waits have returned to what they were before the fault.
+func (d ward) expectCalm() {
 	last := len(d.sent) - 1
 	if before, after := (d.sent[4]-d.sent[2])/2, (d.sent[last]-d.sent[last-10])/10; after > before*5/4 {
 		d.fail("%d messages a second before, and %d after", before, after)
@@ -126,6 +131,19 @@ func TestAZoneBehindSlowLinksLosesItsTenants(t *testing.T) {
 		d.expectWaits(0, sickUntil, 5*time.Second)
 		d.expectWaits(sickFrom+8*time.Second, sickUntil, 200*time.Millisecond)
 		d.expectCure()
+	})
+}
+
+func TestLoadReturnsToNormalAfterASilentZone(t *testing.T) {
+	silence := func(w *world, k *worker) {
+		if k == w.workers[2] {
+			w.silence(2, sickUntil-sickFrom)
+		}
+	}
+	inWard(t, wardLength, 0.6, []int{2, 5}, silence, func(d ward) {
+		d.expectWaits(0, sickUntil, 3*time.Second)
+		d.expectWaits(sickFrom+4*time.Second, d.Duration, time.Second)
+		d.expectCalm()
 	})
 }
 
