@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"paddock/internal/lab/amazon"
 	"paddock/internal/lab/bench/scenario"
 )
 
@@ -16,6 +17,8 @@ func (b *benchFlags) zone() *cobra.Command {
 		f.Float64Var(&c.Rate, "rate", 0, "commits a second, in place of --load")
 		f.IntVar(&c.Seconds, "seconds", 20, "how long the zone is silent, and then watched after its return")
 		f.DurationVar(&c.Warmup, "warmup", 25*time.Second, "how long a lighter load runs first, so that standbys build their copies")
+		f.StringVar(&c.S3, "s3", "", "in place of stores, use the bucket at this `URL`, whose endpoint is on this machine, behind a relay that adds Amazon's delays")
+		f.Float64Var(&c.S3Rate, "s3-rate", amazon.WriteRate, "the writes of heads a second that the relay allows; a tenth stands for ten times the tenants")
 	})
 	cmd.Example = "  paddock bench zone --cores 6"
 	addAppFlags(cmd, &c.Population, &c.Habits, 4500)

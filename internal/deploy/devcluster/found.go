@@ -28,10 +28,14 @@ func Found(ctx context.Context, config Config, pin []string) (*Manifest, error) 
 	if err != nil {
 		return nil, err
 	}
+	var storage []string
+	if config.Storage != "" {
+		storage = []string{"--storage", config.Storage}
+	}
 	dev := &process.Process{Name: "paddock dev", Log: filepath.Join(config.Dir, "dev.log"), Argv: slices.Concat(pin, []string{
 		config.Binary, "dev", "--dir", config.Dir, "--port", "0", "--workers", strconv.Itoa(config.Workers),
-		"--idle-after", config.IdleAfter.String(), "--",
-	}, config.WorkerArgs)}
+		"--idle-after", config.IdleAfter.String(),
+	}, storage, []string{"--"}, config.WorkerArgs)}
 	if err := dev.Start(); err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"time"
 
+	"paddock/internal/lab/amazon"
 	"paddock/internal/lab/bench"
 	"paddock/internal/lab/bench/app"
 	"paddock/internal/lab/load"
@@ -24,6 +25,8 @@ type Zone struct {
 	Rate    float64       // commits a second, in place of Load
 	Seconds int           // of silence
 	Warmup  time.Duration // at half of the load, in which standbys build their copies
+	S3      string        // a bucket's URL, to use in place of stores through an [amazon.Relay]
+	S3Rate  float64       // the writes of heads a second which that allows
 }
 
 // recoverWithin is how many seconds after the fault the p99 must be near the calm one again.
@@ -45,6 +48,15 @@ func (c Zone) Run(ctx context.Context, lab bench.Lab) (Report, error) {
 	if err := errors.Join(c.validate(), lab.DivideCores()); err != nil {
 		return Report{}, err
 	}
+	var relay *amazon.Relay
+	if c.S3 != "" {
+		var err error
+		if relay, err = amazon.Start(c.S3, c.S3Rate); err != nil {
+			return Report{}, err
+		}
+		defer relay.Close()
+		lab.Cluster.Storage = relay.Location
+	}
 	var s stage
 	err := lab.Deploy(ctx, &bench.Network{}, func(d *bench.Deployment) error {
 		s.Site = d.Site
@@ -57,7 +69,7 @@ func (c Zone) Run(ctx context.Context, lab bench.Lab) (Report, error) {
 		if err != nil {
 			return err
 		}
-		z := zoneRun{&s, c, d, traffic, cores}
+		z := zoneRun{&s, c, d, traffic, cores, relay}
 		z.play(ctx)
 		s.report.Errors = s.Stop().Errors
 		if err := cmp.Or(ctx.Err(), bench.CheckAnswers(s.Stop())); err != nil {
@@ -76,6 +88,7 @@ type zoneRun struct {
 	deployment *bench.Deployment
 	traffic    *app.Traffic
 	cores      int
+	relay      *amazon.Relay // nil on stores
 }
 
 // send starts traffic, and returns the share of the cores that it keeps busy from one second up to another.
@@ -103,9 +116,15 @@ func (z zoneRun) play(ctx context.Context) {
 	const silentAt = 2 * settle
 	rate := z.warmUp(ctx)
 	z.note("commits a second", rate)
+	longestMS := 2000.0
+	if z.relay != nil {
+		longestMS = 5000
+		z.relay.Slow()
+	}
 	z.note("cores busy before, %", 100*z.send(ctx, rate, 2, silentAt))
 	resume := z.deployment.Silence(zones.Count - 1)
 	backAt := silentAt + z.Seconds
+	z.countWrites(ctx, silentAt, backAt)
 	z.Await(ctx, backAt)
 	resume()
 	z.Await(ctx, backAt+z.Seconds)
@@ -113,8 +132,8 @@ func (z zoneRun) play(ctx context.Context) {
 	for _, class := range appClasses {
 		z.logSeconds(silentAt-1, backAt+z.Seconds, class)
 	}
-	z.atMost("longest wait of a request, ms", z.waits(silentAt-1, backAt, app.Reads, app.Commits).Max, 2000)
-	z.atMost("longest wait of a whole transaction, ms", z.waits(silentAt-1, backAt, app.Transactions).Max, 2000)
+	z.atMost("longest wait of a request, ms", z.waits(silentAt-1, backAt, app.Reads, app.Commits).Max, longestMS)
+	z.atMost("longest wait of a whole transaction, ms", z.waits(silentAt-1, backAt, app.Transactions).Max, longestMS)
 	refused, lost := failures(z.Stop().Errors)
 	z.atMost("refused requests", refused, 0)
 	z.note("transactions that were open in the zone", lost)
@@ -124,6 +143,24 @@ func (z zoneRun) play(ctx context.Context) {
 		z.atMost(fmt.Sprintf("%s: p99 from %d s on, times that", class, recoverWithin), z.waits(silentAt+recoverWithin, backAt, class).P99/calm, 2)
 	}
 	z.atMost("longest wait after its return, ms", z.waits(backAt, math.MaxInt, appClasses...).Max, 1000)
+}
+
+// countWrites notes what the bucket, if there is one, gets from one second up to another.
+func (z zoneRun) countWrites(ctx context.Context, from, to int) {
+	if z.relay == nil {
+		return
+	}
+	var all, most int64
+	z.relay.Writes.Store(0)
+	z.relay.Refused.Store(0)
+	for second := from; second < to; second++ {
+		z.Await(ctx, second+1)
+		writes := z.relay.Writes.Swap(0)
+		all, most = all+writes, max(most, writes)
+	}
+	z.note("writes of heads", float64(all))
+	z.note("in the busiest second", float64(most))
+	z.note("further ones that were told to slow down", float64(z.relay.Refused.Load()))
 }
 
 // failures counts the requests that were refused, and the transactions that were lost.
