@@ -18,6 +18,7 @@ type backlog struct {
 	tallies      *pace.Tallies // of all its gates, so that a tenant is known for heavy wherever it turns up
 	requests     atomic.Int64
 	floodedUntil atomic.Int64 // since epoch
+	fullUntil    atomic.Int64 // likewise
 }
 
 // join counts a request that overload has held up, until [backlog.leave].
@@ -46,3 +47,11 @@ func (b *backlog) floodedSince(t time.Time) bool {
 
 // prolong notes a sign of a flood. Once there is one, each refusal is such a sign, since refusals keep the backlog short.
 func (b *backlog) prolong() { b.floodedUntil.Store(int64(time.Since(epoch) + pace.MaxWait/2)) }
+
+// overflow notes that a flood's request got no place.
+func (b *backlog) overflow() {
+	b.prolong()
+	b.fullUntil.Store(int64(time.Since(epoch) + pace.MaxWait))
+}
+
+func (b *backlog) overflows() bool { return time.Since(epoch) < time.Duration(b.fullUntil.Load()) }

@@ -261,7 +261,8 @@ func (s *Sender) joinLine(w *picker.Worker, r *Request, inDoubt bool) pace.Work 
 		patience = min(patience, time.Until(r.within(s.config.RetryFor))/2)
 	}
 	work := pace.Work{Rank: pace.Open, Tenant: r.owner(), Patience: max(patience, 1), UnderWay: inDoubt}
-	if w.Recovering() { // by their shares, the busiest tenants would wait until the whole backlog had gone
+	// By their shares, the busiest tenants would wait until the whole backlog had gone. One that overflows is a flood after all.
+	if w.Recovering() && !s.backlog.overflows() {
 		work.InOrder, work.UnderWay = true, inDoubt || r.Attempts > 1 || r.parks
 	}
 	return work
@@ -281,7 +282,7 @@ func (s *Sender) turnedAway(ctx context.Context, w *picker.Worker, t *throttle, 
 	case inDoubt, !s.backlog.floodedSince(r.began), !shedding && s.workers.Pick(w.URL) != w:
 		return &failure{err: err, transient: true}
 	default:
-		s.backlog.prolong()
+		s.backlog.overflow()
 		return &failure{err: err, transient: !shedding && standingWait <= waited && waited < pace.MaxWait}
 	}
 }

@@ -97,13 +97,14 @@ func TestAFloodsWindowsStayNarrowUntilTheWorkerIsCalm(t *testing.T) {
 func TestAFailuresBacklogGoesInOrderAndAFloodByShares(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
-		name          string
-		failed, sheds bool
-		want          string
+		name                     string
+		failed, sheds, overflows bool
+		want                     string
 	}{
-		{"calm", false, false, "light"},
-		{"after a failure", true, false, "left"},
-		{"after a failure in a flood", true, true, "light"},
+		{"calm", false, false, false, "light"},
+		{"after a failure", true, false, false, "left"},
+		{"after a failure in a flood", true, true, false, "light"},
+		{"after a failure whose backlog overflows", true, false, true, "light"},
 	} {
 		s, _ := New(Config{URLs: []string{"http://127.0.0.1:1", "http://127.0.0.1:2"}, RetryFor: timing.Hold, MaxConns: 1})
 		survivor := s.workers.Worker(s.config.URLs[0])
@@ -112,6 +113,9 @@ func TestAFailuresBacklogGoesInOrderAndAFloodByShares(t *testing.T) {
 		}
 		if c.sheds {
 			survivor.Shedding()
+		}
+		if c.overflows {
+			s.backlog.overflow()
 		}
 		gate := newThrottle(1, &s.backlog).gate
 		turn, _ := gate.TryEnter()
