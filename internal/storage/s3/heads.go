@@ -140,9 +140,13 @@ func (s *Storage) replace(ctx context.Context, name string, old, next object) (e
 	next.storage = s.id()
 	if old.etag != "" {
 		// At most one of the two applies, however late the other arrives, since no ETag recurs.
-		return hedged(ctx, &s.writes, func(ctx context.Context) (string, error) {
-			return s.put(ctx, headsFolder+name, next.encode(), condition{match: &old.etag})
+		err = s.headWrites.pass(ctx, next.Promised == old.Promised, func(ctx context.Context) (err error) {
+			etag, err = hedged(ctx, &s.writes, func(ctx context.Context) (string, error) {
+				return s.put(ctx, headsFolder+name, next.encode(), condition{match: &old.etag})
+			})
+			return err
 		})
+		return etag, err
 	}
 	etag, err = s.put(ctx, headsFolder+name, next.encode(), condition{noneMatch: aws.String("*")})
 	if err != nil {

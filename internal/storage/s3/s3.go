@@ -52,6 +52,7 @@ type Storage struct {
 	encryptionKey *string
 
 	reads, writes hedge
+	headWrites    *headGate
 
 	// heads saves the read before a conditional write. An entry that is out of date only costs a try.
 	heads *lru.Cache[string, object]
@@ -117,6 +118,7 @@ func (s *Storage) retry(ctx context.Context, size int, request func(context.Cont
 		err = request(context.WithValue(context.WithValue(attempt, movedKey{}, moved), signerKey{}, &signer))
 		stalled := attempt.Err() != nil && ctx.Err() == nil
 		cancel()
+		noteSlowDown(ctx, err)
 		if stalled && err != nil {
 			s.http.CloseIdleConnections()                                                           // they may have died with this one
 			patience, err = 2*patience, fmt.Errorf("%w: %s", context.DeadlineExceeded, err.Error()) // nobody cancelled it
@@ -155,8 +157,7 @@ func mayPass(err error) bool {
 	if !errors.As(err, &reply) {
 		return errors.Is(err, errBadReply) || errors.Is(err, context.DeadlineExceeded)
 	}
-	// Amazon passes on the throttling of its key service as a 400, with or without that service's name.
-	if _, throttled := awsretry.DefaultThrottleErrorCodes[strings.TrimPrefix(code(err), "KMS.")]; throttled {
+	if throttled(err) {
 		return true
 	}
 	switch code(err) {
@@ -168,6 +169,12 @@ func mayPass(err error) bool {
 	status := reply.HTTPStatusCode()
 	return status == http.StatusConflict || status == http.StatusTooManyRequests ||
 		status >= http.StatusInternalServerError && status != http.StatusNotImplemented
+}
+
+// throttled also knows the 400 by which Amazon passes on the throttling of its key service, with or without that service's name.
+func throttled(err error) bool {
+	_, is := awsretry.DefaultThrottleErrorCodes[strings.TrimPrefix(code(err), "KMS.")]
+	return is
 }
 
 func code(err error) string {
