@@ -21,6 +21,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/pulse"
+	"paddock/internal/base/threads"
 	"paddock/internal/storage"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/pages"
@@ -36,7 +37,12 @@ const (
 	mostWorkers, stepSpan = 16, 5 * time.Millisecond
 )
 
-var stepLimits = pace.Limits{Floor: 0.125, Usual: 0.5, Ceiling: 2}
+// stepLimits gives the steps a quarter of the cores at most. Commits' waits show only late that those are full, and the
+// most copies are due just after a failure, when the fewest cores are left.
+func stepLimits() pace.Limits {
+	most := min(float64(threads.Cores())/4, 2)
+	return pace.Limits{Floor: 0.125, Usual: min(0.5, most), Ceiling: most}
+}
 
 // A Log is this worker's replicas. See [replication.Replicator].
 type Log interface {
@@ -102,7 +108,7 @@ type job struct {
 
 // New returns copies of no tenant. [Copies.Run] builds them.
 func New(cfg Config) *Copies {
-	s := &Copies{cfg: cfg, started: time.Now(), gate: pace.NewGate(pace.Config{Limits: stepLimits, Span: stepSpan}), entries: map[string]*entry{}}
+	s := &Copies{cfg: cfg, started: time.Now(), gate: pace.NewGate(pace.Config{Limits: stepLimits(), Span: stepSpan}), entries: map[string]*entry{}}
 	metrics := promauto.With(cfg.Metrics)
 	gauge := func(name, help string, value *atomic.Int64) {
 		metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value.Load()) })
