@@ -29,6 +29,7 @@ func (w *worker) newThrottle() *admit.Throttle {
 // overloaded hears that a request has to wait at a gate.
 func (w *worker) overloaded() {
 	pace.Clients.Raise(pace.Open)
+	w.node.Peers().Health().NoteQueue()
 }
 
 // guardFront admits the requests of this worker's clients.

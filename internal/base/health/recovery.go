@@ -13,12 +13,18 @@ import (
 type recovery struct {
 	recovering  atomic.Bool
 	recoveredAt time.Duration // when the last one ended, or will
+
+	queued   atomic.Bool // since the last tick
+	queuedAt time.Duration
 }
 
 func (t *Table) noteRecovery() {
 	lost := func(p *partner) bool { return p.Down && t.tickAt-p.Since < timing.Silence && t.watched(p) }
 	if slices.ContainsFunc(t.partners, lost) {
 		t.beginRecovery(t.tickAt)
+	}
+	if t.queued.Swap(false) || !t.Recovering() {
+		t.queuedAt = t.tickAt
 	}
 	t.recovering.Store(t.tickAt < t.recoveredAt)
 }
@@ -31,3 +37,13 @@ func (r *recovery) beginRecovery(now time.Duration) {
 
 // Recovering says whether a partner has lately gone down. It takes no lock.
 func (t *Table) Recovering() bool { return t.recovering.Load() }
+
+// NoteQueue says that a request or a failover has to wait its turn. It takes no lock.
+func (t *Table) NoteQueue() { t.queued.Store(true) }
+
+// Backlogged says whether there is a recovery, whose backlog has yet to go.
+func (t *Table) Backlogged() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.Recovering() && t.tickAt-t.queuedAt < 2*timing.Heartbeat
+}

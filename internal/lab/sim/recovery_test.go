@@ -14,6 +14,7 @@ func TestRepairsWaitForClientsOnlyBrieflyAndTheStatusSaysSo(t *testing.T) {
 	inZones(t, 16*time.Second, true, func(w *world) {
 		for _, k := range w.workers {
 			k.node.GiveWayTo(func() pace.Outcome { return pace.Felt })
+			k.every(timing.Heartbeat, k.health.NoteQueue)
 		}
 		repairing := func() (tenants int) {
 			for i, k := range w.workers {
@@ -40,4 +41,21 @@ func TestRepairsWaitForClientsOnlyBrieflyAndTheStatusSaysSo(t *testing.T) {
 	if putOff == 0 && *seeds >= 30 {
 		t.Error("no repair was put off")
 	}
+}
+
+func TestRepairsBeginOnceTheBacklogHasGoneThoughClientsFeelThem(t *testing.T) {
+	const silentAt = 2 * time.Second
+	inZones(t, 8*time.Second, true, func(w *world) {
+		for _, k := range w.workers {
+			k.node.GiveWayTo(func() pace.Outcome { return pace.Felt })
+		}
+		w.after(silentAt, func() { w.silence(0, time.Minute) })
+		w.after(silentAt+timing.Recovery/2, func() {
+			for i, k := range w.workers {
+				if got := k.node.Status().Repairing; i%w.Zones != 0 && got > 0 {
+					w.fail("with no request queued, %s puts off the repair of %d tenants", k.name, got)
+				}
+			}
+		})
+	})
 }

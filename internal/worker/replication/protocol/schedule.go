@@ -76,7 +76,7 @@ func (n *Node) window(nd need) *pace.Window {
 
 func (n *Node) hasRoom(nd need) bool {
 	s := &n.schedule
-	if nd == repair && n.putsOffRepairs() {
+	if nd == repair && n.env.Health.Backlogged() { // a lost zone's repairs are twice as many as its failovers
 		return false
 	}
 	if nd < request && n.now < s.rushUntil && s.counts[nd] > 0 {
@@ -86,11 +86,6 @@ func (n *Node) hasRoom(nd need) bool {
 		return false
 	}
 	return s.counts[nd] < slots[nd] && n.window(nd).Open(n.now)
-}
-
-// putsOffRepairs says whether a failure has just left clients waiting. A lost zone's repairs are twice as many as its failovers.
-func (n *Node) putsOffRepairs() bool {
-	return n.env.Health.Recovering() && n.clientsWait()
 }
 
 func (n *Node) clientsWait() bool {
@@ -266,6 +261,9 @@ func (n *Node) tickTakeovers() {
 	}
 	if len(s.queues[request]) >= startBatch {
 		s.rushUntil = n.now + rushLasts
+	}
+	if s.counts[failover] > 0 {
+		n.env.Health.NoteQueue()
 	}
 	if s.counts[failover] > 0 || s.outcome() == pace.Felt {
 		s.waitedAt = n.now
