@@ -140,7 +140,7 @@ func (s *Storage) replace(ctx context.Context, name string, old, next object) (e
 	next.storage = s.id()
 	if old.etag != "" {
 		// At most one of the two applies, however late the other arrives, since no ETag recurs.
-		err = s.headWrites.pass(ctx, next.Promised == old.Promised, func(ctx context.Context) (err error) {
+		err = s.inTurn(ctx, next.Promised == old.Promised, func(ctx context.Context) (err error) {
 			etag, err = hedged(ctx, &s.writes, func(ctx context.Context) (string, error) {
 				return s.put(ctx, headsFolder+name, next.encode(), condition{match: &old.etag})
 			})

@@ -28,6 +28,7 @@ import (
 
 	"paddock/internal/base/backoff"
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/pace"
 	"paddock/internal/storage"
 )
 
@@ -52,7 +53,7 @@ type Storage struct {
 	encryptionKey *string
 
 	reads, writes hedge
-	headWrites    *headGate
+	headWrites    *pace.Gate
 
 	// heads saves the read before a conditional write. An entry that is out of date only costs a try.
 	heads *lru.Cache[string, object]
@@ -118,13 +119,12 @@ func (s *Storage) retry(ctx context.Context, size int, request func(context.Cont
 		err = request(context.WithValue(context.WithValue(attempt, movedKey{}, moved), signerKey{}, &signer))
 		stalled := attempt.Err() != nil && ctx.Err() == nil
 		cancel()
-		noteSlowDown(ctx, err)
 		if stalled && err != nil {
 			s.http.CloseIdleConnections()                                                           // they may have died with this one
 			patience, err = 2*patience, fmt.Errorf("%w: %s", context.DeadlineExceeded, err.Error()) // nobody cancelled it
 			continue
 		}
-		if renewed := keysRefused(err) && s.keys.renew(ctx, signer); !renewed && !mayPass(err) {
+		if renewed := keysRefused(err) && s.keys.renew(ctx, signer); !renewed && !mayPass(err) || throttled(err) && ctx.Value(gatedKey{}) != nil {
 			return err
 		}
 	}

@@ -2,7 +2,7 @@ package s3
 
 import (
 	"context"
-	"sync/atomic"
+	"errors"
 
 	"paddock/internal/base/pace"
 )
@@ -10,37 +10,28 @@ import (
 // A bucket takes only so many requests a second under one prefix, and tells the rest to slow down. A lost zone asks for far more.
 // No worker knows its share of that rate, so each finds it as TCP does.
 
-// A headGate bounds one kind of request about heads. It holds none back until the bucket has refused one.
-type headGate struct {
-	*pace.Gate
-	refusals atomic.Uint64
+// newHeadGate returns the gate for the writes of heads. It holds none back until the bucket has refused one.
+func newHeadGate() *pace.Gate {
+	return pace.NewGate(pace.Config{Limits: pace.Limits{Floor: 1, Usual: maxConnections, Ceiling: maxConnections}})
 }
 
-func newHeadGate() *headGate {
-	return &headGate{Gate: pace.NewGate(pace.Config{Limits: pace.Limits{Floor: 1, Usual: maxConnections, Ceiling: maxConnections}})}
-}
+// gatedKey marks the context of a request that its gate repeats, if the bucket asks for fewer.
+type gatedKey struct{}
 
-type refusalsKey struct{}
-
-// pass runs a request, with its retries and its hedge, in its turn. One that completes a takeover goes first, since
-// that tenant's answers are held, and its claim would be wasted.
-func (g *headGate) pass(ctx context.Context, completes bool, request func(context.Context) error) error {
-	turn, err := g.Await(ctx, pace.Work{Rank: pace.RankOf(ctx), Blocking: completes})
-	if err != nil {
-		return err
+// inTurn runs the write of a head. One that ends a takeover goes first, since that tenant's answers are held, and its claim would be wasted.
+func (s *Storage) inTurn(ctx context.Context, ends bool, write func(context.Context) error) (err error) {
+	work := pace.Work{Rank: pace.RankOf(ctx), Blocking: ends}
+	for range retries.Tries(ctx) {
+		turn, gone := s.headWrites.Await(ctx, work)
+		if gone != nil {
+			break
+		}
+		if err = write(context.WithValue(ctx, gatedKey{}, true)); !throttled(err) {
+			turn.End(pace.Unfelt)
+			return err
+		}
+		turn.End(pace.Felt)
+		work.UnderWay = true // it has had its wait
 	}
-	before, outcome := g.refusals.Load(), pace.Unfelt
-	err = request(context.WithValue(ctx, refusalsKey{}, &g.refusals))
-	if g.refusals.Load() != before {
-		outcome = pace.Felt
-	}
-	turn.End(outcome)
-	return err
-}
-
-// noteSlowDown tells a request's gate, if it has one, of an error that asks for fewer requests.
-func noteSlowDown(ctx context.Context, err error) {
-	if refusals, gated := ctx.Value(refusalsKey{}).(*atomic.Uint64); gated && throttled(err) {
-		refusals.Add(1)
-	}
+	return errors.Join(err, ctx.Err())
 }
