@@ -83,7 +83,7 @@ type waiter struct {
 
 	line  *list.List // nil once it has left
 	place *list.Element
-	light bool // its tenant was, when it took that place
+	class int // of that line
 }
 
 var seed = maphash.MakeSeed()
@@ -137,7 +137,7 @@ func (q *queue) insert(w *waiter) {
 	if r.classes == nil {
 		r.classes = new([classes][2]list.List)
 	}
-	w.line, w.light = &r.classes[class][kind], q.isLight(w) && !w.InOrder
+	w.line, w.class = &r.classes[class][kind], class
 	w.place = w.line.PushBack(w)
 	r.waiting++
 	q.waiting++
@@ -178,17 +178,24 @@ func (r *ranked) first() *waiter {
 	return nil
 }
 
-// next returns the waiter whose turn it is, or nil.
-func (q *queue) next() (w *waiter) {
+// next returns the waiter whose turn it is, or nil. A flood's first requests come before their tenants' tallies have risen,
+// and would keep light tenants waiting for seconds. So each is classed again when it reaches the front.
+func (q *queue) next() *waiter {
+	for w := q.front(); w != nil; w = q.front() {
+		if class, _ := q.classOf(w); class <= w.class {
+			return w
+		}
+		q.remove(w)
+		q.insert(w)
+	}
+	return nil
+}
+
+func (q *queue) front() (w *waiter) {
 	for i := len(q.ranks) - 1; i >= 0; i-- {
 		if r := &q.ranks[i]; r.waiting > 0 && (w == nil || r.passedOver >= mostPassedOver) {
 			w = r.first()
 		}
-	}
-	if w != nil && w.light && !q.isLight(w) { // it was among the first of a flood
-		q.remove(w)
-		q.insert(w)
-		return q.next()
 	}
 	return w
 }
@@ -256,7 +263,7 @@ func (q *queue) trim(refused []*waiter, now time.Duration) []*waiter {
 						continue
 					}
 					if sweeps {
-						q.promote(w, class)
+						q.promote(w)
 					} else if !surplus {
 						break
 					}
@@ -268,8 +275,8 @@ func (q *queue) trim(refused []*waiter, now time.Duration) []*waiter {
 }
 
 // promote moves a light tenant's work ahead as its tally fades, or later arrivals would keep passing it.
-func (q *queue) promote(w *waiter, from int) {
-	if class, _ := q.classOf(w); class < from && q.isLight(w) {
+func (q *queue) promote(w *waiter) {
+	if class, _ := q.classOf(w); class < w.class && q.isLight(w) {
 		q.remove(w)
 		q.insert(w)
 	}
