@@ -7,6 +7,8 @@ import (
 	"crypto/sha256"
 	"fmt"
 
+	"github.com/zeebo/xxh3"
+
 	"paddock/internal/base/call"
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
@@ -119,6 +121,9 @@ func (c *checkout) resume(b *baton.Baton, requests []sqlcall.Request) (*exchange
 // take moves a locked stream's session to the executor, and makes it agree with what the baton has told the client.
 func (c *checkout) take(s *stream, b *baton.Baton) {
 	x, vars := c.x, c.x.vars
+	if s.lateCopy = false; len(s.opener) > 0 {
+		x.engine.spent.add(xxh3.Hash(s.opener), 0)
+	}
 	x.resume(s)
 	x.stream, x.vars, c.stored = s, vars, append(c.stored[:0], s.stored...)
 	if b.Lost || b.InTransaction && !x.open() {
@@ -228,7 +233,9 @@ func (c *checkout) needStream(opener []byte) (err error) {
 		if x.req.tape != nil {
 			id = uint64(x.req.tape.name)
 		}
-		x.stream, err = x.db.streams.add(id, x.req.access(), opener)
+		if x.stream, err = x.db.streams.add(id, x.req.access(), opener); err == nil {
+			x.stream.lateCopy = len(opener) > 0 && !x.req.KeyedTransaction && x.engine.spent.has(xxh3.Hash(opener), 0)
+		}
 	}
 	return err
 }

@@ -71,7 +71,7 @@ func (t *streamTable) police(s *stream) {
 	case idle >= limit:
 		d.engine.metrics.expired.Inc()
 		t.forfeit(s, txn.BySilence)
-	case forsaken:
+	case forsaken, s.lateCopy && held.turn == writing && blocks && idle >= reservedIdle:
 		d.engine.metrics.expired.Inc()
 		t.forfeit(s, txn.ByBlocking)
 	case cancelled && s.inTransaction:

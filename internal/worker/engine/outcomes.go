@@ -32,7 +32,8 @@ func (l *lateCauses) of(b *baton.Baton) txn.Cause {
 }
 
 // spentBatons remembers the batons on which transactions have lately committed. A stream is gone after
-// a commit as it is after a loss, and only a request with a key finds its receipt.
+// a commit as it is after a loss, and only a request with a key finds its receipt. With seq 0,
+// it has the hashes of the keys whose streams have had a second request.
 type spentBatons [1 << 16]atomic.Uint64
 
 func (b *spentBatons) add(stream, seq uint64) { b.place(stream + seq).Store(stream + seq) }

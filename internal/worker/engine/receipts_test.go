@@ -268,3 +268,26 @@ func TestTransactionsThatEndedThemselvesLeaveTheirMemoryToOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestALateCopyOfABeginHoldsNobodyUpForLong(t *testing.T) {
+	onFakeTime(t, func(t *testing.T, tn *tenant) {
+		begin := func(key string) *stream {
+			s := tn.stream()
+			s.key = key
+			s.send(execute(`BEGIN IMMEDIATE`))
+			s.key = ""
+			return s
+		}
+		waitBehind := func() time.Duration {
+			start := time.Now()
+			tn.stream().script(increment)
+			return time.Since(start)
+		}
+		begin("k").script(increment + `; COMMIT`)
+		begin("k")
+		equal(t, waitBehind() < time.Second, true)
+
+		begin("k").script(increment) // it has a client after all
+		equal(t, waitBehind() >= 5*time.Second, true)
+	})
+}

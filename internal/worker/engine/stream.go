@@ -33,6 +33,9 @@ type stream struct {
 	seq     uint64
 	last    exchange
 	gone    bool
+	// lateCopy says that the only request that it has had is one whose answer a client has already followed up. A slow
+	// worker may pass such a copy on long after the client has left it.
+	lateCopy bool
 
 	offered    *offered // while it may be lent
 	lent       *lending
