@@ -66,8 +66,8 @@ func (s *guarded) Publish(ctx context.Context, name string, head lease.Head, opt
 	return s.guard.leave(ctx, watermark.Mark{Name: name, Version: head.Version}, publish)
 }
 
-func (s *guarded) Reopen(ctx context.Context, name string, cold lease.Version, head lease.Head) error {
-	return s.guard.leave(ctx, watermark.Mark{Name: name, Version: head.Version}, func() error { return s.Storage.Reopen(ctx, name, cold, head) })
+func (s *guarded) Reopen(ctx context.Context, name string, from lease.Version, head lease.Head) error {
+	return s.guard.leave(ctx, watermark.Mark{Name: name, Version: head.Version}, func() error { return s.Storage.Reopen(ctx, name, from, head) })
 }
 
 func (s *guarded) around(ctx context.Context, call storage.Call, run func(context.Context) error) error {

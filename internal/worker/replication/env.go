@@ -107,8 +107,8 @@ func (h heads) Settle(tenant string, head lease.Head, done func(error)) {
 	h.write(tenant, func(ctx context.Context) error { return h.cfg.Storage.Publish(ctx, tenant, head, storage.Settling) }, done)
 }
 
-func (h heads) Reopen(tenant string, cold lease.Version, head lease.Head, done func(error)) {
-	h.write(tenant, func(ctx context.Context) error { return h.cfg.Storage.Reopen(ctx, tenant, cold, head) }, done)
+func (h heads) Reopen(tenant string, from lease.Version, head lease.Head, done func(error)) {
+	h.write(tenant, func(ctx context.Context) error { return h.cfg.Storage.Reopen(ctx, tenant, from, head) }, done)
 }
 
 func (h heads) write(tenant string, call func(context.Context) error, done func(error)) {
