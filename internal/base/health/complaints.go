@@ -30,15 +30,30 @@ func (t *Table) JudgePartners(fleet []placement.Worker, now time.Duration) {
 		i := slices.IndexFunc(fleet, func(w placement.Worker) bool { return w.Name == s.name })
 		return i < 0 || !atWork(fleet[i])
 	})
+	spells := t.spells(now)
 	for _, s := range seen {
 		peers := s.peersAmong(working, self.domain)
 		if peers.compare(s.vitals).worst() > 1 { // it matters for no other, and takes long in a large fleet
 			peers.Extra = ExtraWork(s.domain, fleet)
 		}
+		peers.Noisy = len(spells) > noisyMachines || len(spells) == noisyMachines && !spells[s.domain]
 		t.mu.Lock()
 		t.peer(s.name).judge.Observe(s.vitals, peers, now)
 		t.mu.Unlock()
 	}
+}
+
+// spells returns the failure domains of the partners that have lately had a bad spell.
+func (t *Table) spells(now time.Duration) map[string]bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	domains := map[string]bool{}
+	for _, p := range t.partners {
+		if p.judge.hadSpell(now) {
+			domains[t.domainOf(p.name)] = true
+		}
+	}
+	return domains
 }
 
 // Complaints returns this worker's, in an order that depends only on the inputs. It is cheap enough to ask at every tick.

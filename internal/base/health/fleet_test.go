@@ -207,3 +207,46 @@ func TestOnlyTheSlowMachineGoesOut(t *testing.T) {
 		}
 	})
 }
+
+// steal has each machine's host take a share of its time, which is usually small, and changes about every minute.
+func (f *fleet) steal() func(int, *Vitals) {
+	shares := make([]float64, len(f.machines))
+	return func(m int, v *Vitals) {
+		if shares[m] == 0 || f.random.IntN(60*f.perMachine) == 0 {
+			shares[m] = 0.02 + 0.28*math.Pow(f.random.Float64(), 3)
+		}
+		for r := range v.Wait {
+			v.Wait[r] += time.Duration(float64(25*ms) * shares[m] * f.vary(0.3))
+		}
+	}
+}
+
+func TestANoisyFleetEvictsSeldomButStillLosesAMachineThatIsWorse(t *testing.T) {
+	t.Parallel()
+	const seeds, minutes = 10, 10
+	evictions := 0
+	for seed := range uint64(seeds) {
+		f := newFleet(seed, 12, 1)
+		steal := f.steal()
+		f.load, f.harm = 0.3, steal
+		for range minutes * 60 {
+			_, before := f.atWork()
+			f.run(Window)
+			_, after := f.atWork()
+			evictions += max(before-after, 0)
+		}
+		for victim, c := range []struct{ wait, within time.Duration }{{time.Second, 7 * time.Second}, {80 * ms, 3 * time.Minute}} {
+			f.harm = func(m int, v *Vitals) {
+				if steal(m, v); m == victim {
+					v.Wait[Disk] += c.wait
+				}
+			}
+			if f.run(c.within); !f.workers[victim].Slow {
+				t.Errorf("seed %d: a disk of %v is still at work after %v", seed, c.wait, c.within)
+			}
+		}
+	}
+	if evictions > seeds {
+		t.Errorf("%d evictions from %d fleets in %d minutes", evictions, seeds, minutes)
+	}
+}

@@ -7,6 +7,10 @@ const (
 	// is plainlySlow times the limit is slow after four windows, one a tenth over it after 28, and a hiccup is forgotten.
 	plainlySlow = 1.7
 	convincing  = 4
+	// In a noisy fleet a node that doesn't crawl needs this much. Its turn would otherwise be over before its tenants had left.
+	lasting = 120
+	// A node has a bad spell while it is slow beside its typical peer, whatever the rest do. A fleet is noisy if so many others have lately had one.
+	noisyMachines = 2
 	// A node that stalls is slow after fewer. One pause of under a second shows in only one.
 	stallsFor = 2
 	// A node that is slow must be well by a margin, and has relapsed after fewer windows.
@@ -31,6 +35,9 @@ type Judge struct {
 	stalled    int  // windows in a row
 	hasStalled bool // in this spell
 
+	lagged  int           // windows of a bad spell, up to convincing, less the others
+	spellAt time.Duration // when that was last convincing; 0 if never
+
 	term      time.Duration // how long it must be well, or last had to
 	wellSince time.Duration
 }
@@ -41,6 +48,7 @@ func (j *Judge) Observe(v Vitals, peers Peers, now time.Duration) string {
 	if j.stalled++; !peers.stalls(excused) || !peers.canSpare(excused) {
 		j.stalled = 0
 	}
+	j.noteSpell(excused, peers, now)
 	if j.why == "" {
 		j.observeAtWork(excused, peers, now)
 	} else {
@@ -67,7 +75,11 @@ func (j *Judge) observeAtWork(v Vitals, peers Peers, now time.Duration) {
 		s = peers.compare(v)
 	}
 	j.weigh((s.worst() - 1) / (plainlySlow - 1))
-	if j.evidence >= convincing || j.stalled >= stallsFor {
+	needed := float64(convincing)
+	if peers.Noisy && (!peers.crawls(v) || j.crawled < convincing-1) {
+		needed = lasting
+	}
+	if j.evidence >= needed || j.stalled >= stallsFor {
 		j.why, j.term = peers.describe(v, s), j.probation(now)
 		j.evidence, j.wellSince = 0, now
 	}
@@ -90,6 +102,16 @@ func (j *Judge) observeOut(v Vitals, peers Peers, now time.Duration) {
 		j.why = ""
 	}
 }
+
+func (j *Judge) noteSpell(v Vitals, peers Peers, now time.Duration) {
+	if peers.Upper = peers.Typical; peers.compare(v).waits() <= 1 || peers.crawls(v) {
+		j.lagged = max(j.lagged-1, 0)
+	} else if j.lagged = min(j.lagged+1, convincing); j.lagged == convincing {
+		j.spellAt = now
+	}
+}
+
+func (j *Judge) hadSpell(now time.Duration) bool { return j.spellAt != 0 && now-j.spellAt < lately }
 
 func (j *Judge) weigh(evidence float64) { j.evidence = max(j.evidence+min(max(evidence, -1), 1), 0) }
 

@@ -34,6 +34,8 @@ type Peers struct {
 	Upper   Vitals // and its upper quartile
 	// Extra is how much more work each would have without this node's failure domain, as a share of its own.
 	Extra float64
+	// Noisy says that several other machines have lately been slow for a while, as when their hosts are overbooked.
+	Noisy bool
 }
 
 // Summarize leaves out up to a third of the nodes, if so many crawl that the upper quartile does. Otherwise they would
