@@ -121,9 +121,9 @@ func (w Writer) Regroup(standbys []Candidate) (keep []Candidate, gain Gain) {
 // relief returns the gain of putting one of the others in a standby's place.
 func (w Writer) relief(s Candidate, others []Candidate) Gain {
 	switch over := surplus(s, append(others, s)); {
-	case over > pressingSurplus, s.Slow:
+	case over > pressingSurplus, s.Crawls:
 		return Pressing
-	case over > 0:
+	case over > 0, s.Slow: // as the spare it delays nothing, and it may soon be back
 		return Evener
 	case s.Outsider:
 		return Tidier

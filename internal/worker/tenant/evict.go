@@ -17,9 +17,11 @@ const (
 	// evictWidth is how many moves a slow worker runs at once. Each spends most of its time waiting.
 	evictWidth = 512
 	// Moves start evictGap apart, since this machine or their heirs would otherwise hold all their
-	// writes at once. They start closer together if that would take longer than evictWithin.
+	// writes at once. They start closer together if that would take longer than evictWithin, or crawlWithin on a
+	// worker that crawls. Thousands of moves in so short a time harm all the heirs' tenants more than mere slowness does its own.
 	evictGap    = 10 * time.Millisecond
-	evictWithin = 2 * time.Second
+	evictWithin = time.Minute
+	crawlWithin = 2 * time.Second
 	// suspectRate is the fewest commits a second for which a tenant is suspected of slowing its worker.
 	suspectRate = 50
 )
@@ -34,7 +36,7 @@ func (h *Host) Evict(ctx context.Context) (moved int) {
 	for _, r := range tenants {
 		commitsPerS += r.score
 	}
-	for r := range spaced(ctx, slices.DeleteFunc(tenants, func(r ranked) bool { return r.t.pinned.get() > h.now()+pinByHand })) {
+	for r := range spaced(ctx, slices.DeleteFunc(tenants, func(r ranked) bool { return r.t.pinned.get() > h.now()+pinByHand }), h.crawls) {
 		// A tenant that makes most of the commits may be the cause, in some way that the vitals miss.
 		// If the next worker turns slow too, the tenant stays there, and its neighbours leave.
 		var pin time.Duration
@@ -60,13 +62,17 @@ func (h *Host) Evict(ctx context.Context) (moved int) {
 	return int(count.Load())
 }
 
-// spaced yields each tenant when its move is due, until ctx ends. All the times are set at the start: a slow
-// machine wakes late from every sleep, and that must not add up.
-func spaced(ctx context.Context, tenants []ranked) iter.Seq[ranked] {
+// spaced yields each tenant when its move is due, until ctx ends. Each time counts from the one before, since a slow
+// machine wakes late from every sleep.
+func spaced(ctx context.Context, tenants []ranked, crawls func() bool) iter.Seq[ranked] {
 	return func(yield func(ranked) bool) {
 		due := time.Now()
 		for _, r := range tenants {
-			due = due.Add(min(evictGap, evictWithin/time.Duration(len(tenants))))
+			within := evictWithin
+			if crawls() {
+				within = crawlWithin
+			}
+			due = due.Add(min(evictGap, within/time.Duration(len(tenants))))
 			if ctxtime.Sleep(ctx, time.Until(due)); ctx.Err() != nil || !yield(r) {
 				return
 			}
@@ -76,4 +82,8 @@ func spaced(ctx context.Context, tenants []ranked) iter.Seq[ranked] {
 
 func (h *Host) isSlow(worker string) bool {
 	return slices.ContainsFunc(*h.fleet.Load(), func(w replication.Worker) bool { return w.Slow && w.Name == worker })
+}
+
+func (h *Host) crawls() bool {
+	return slices.ContainsFunc(*h.fleet.Load(), func(w replication.Worker) bool { return w.Crawls && w.Name == h.cfg.Node })
 }

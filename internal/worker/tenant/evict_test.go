@@ -69,15 +69,19 @@ func TestEvictionsMakeUpForTheTimeThatTheMachineStoodStill(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const runs, stands = 15 * time.Millisecond, 600 * time.Millisecond
-		for _, count := range []int{1, 60, 3000} {
+		for _, c := range []struct {
+			count   int
+			crawls  bool
+			planned time.Duration
+		}{{1, true, evictGap}, {60, true, 60 * evictGap}, {3000, true, crawlWithin}, {3000, false, 3000 * evictGap}, {12_000, false, evictWithin}} {
+			count, planned := c.count, c.planned
 			start, woke, moved := time.Now(), time.Now(), 0
-			for range spaced(t.Context(), make([]ranked, count)) {
+			for range spaced(t.Context(), make([]ranked, count), func() bool { return c.crawls }) {
 				if moved++; time.Since(woke) >= runs {
 					time.Sleep(stands)
 					woke = time.Now()
 				}
 			}
-			planned := min(time.Duration(count)*evictGap, evictWithin)
 			if took := time.Since(start); moved != count || took < planned-time.Millisecond || took > planned+2*stands {
 				t.Errorf("%d of %d moves began in %v", moved, count, took)
 			}
