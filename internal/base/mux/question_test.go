@@ -55,7 +55,9 @@ func TestARoundTripIsNotLengthenedByLoad(t *testing.T) {
 		defer near.Close()
 		delay, worker := new(atomic.Int64), duplex.New(far, nil)
 		delay.Store(int64(20 * time.Millisecond))
-		worker.Start(NewServer(worker, nil, func(_ lease.Condition, verdict func(bool)) { time.AfterFunc(time.Duration(delay.Load()), func() { verdict(false) }) }))
+		worker.Start(NewServer(worker, nil, func(_ lease.Condition, verdict func(bool)) {
+			time.AfterFunc(time.Duration(delay.Load()), func() { verdict(false) })
+		}))
 		c := NewClient(duplex.New(near, nil), 1, new(VerdictTimer))
 		c.Timed = true
 		after := func(d time.Duration) (roundTrip time.Duration) {

@@ -138,15 +138,20 @@ func (p *Process) Resume() { p.current().signal(syscall.SIGCONT) }
 // Stutter takes half of the process's time from it, 25 ms at a stretch, until stop is called.
 func (p *Process) Stutter() (stop func()) { return p.Stall(25*time.Millisecond, 25*time.Millisecond) }
 
+// Steal has the process stand still for so long.
+func (p *Process) Steal(d time.Duration) {
+	p.current().signal(syscall.SIGSTOP)
+	time.Sleep(d)
+	p.Resume()
+}
+
 // Stall has the process stand still and run in turn, until stop is called.
 func (p *Process) Stall(stands, runs time.Duration) (stop func()) {
 	var stopped atomic.Bool
 	var running sync.WaitGroup
 	running.Go(func() {
 		for !stopped.Load() {
-			p.current().signal(syscall.SIGSTOP)
-			time.Sleep(stands)
-			p.Resume()
+			p.Steal(stands)
 			time.Sleep(runs)
 		}
 	})

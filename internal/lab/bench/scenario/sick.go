@@ -6,12 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"paddock/api"
+	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/fault"
 	"paddock/internal/deploy/devcluster"
 	"paddock/internal/lab/bench"
@@ -46,6 +49,7 @@ var (
 		"disk":  {twoZones, 5000, true, sickRun.slowDisks},
 		"cap":   {lastZone, 5000, true, func(r sickRun) func() { r.network.ToggleCap(); return r.network.ToggleCap }},
 		"flap":  {lastZone, 2000, true, sickRun.flap},
+		"noisy": {nil, 1000, true, sickRun.steal},
 		"none":  {nil, 1000, true, func(sickRun) func() { return func() {} }},
 	}
 )
@@ -54,7 +58,7 @@ var (
 func (c Sick) Run(ctx context.Context, lab bench.Lab) (Report, error) {
 	how, known := sicknesses[c.Fault]
 	if !known || c.Mbit <= 0 || lab.Cluster.Workers != 0 {
-		return Report{}, errors.New("--fault must be stall, disk, cap, flap or none, --mbit must be over 0, and there are always six workers")
+		return Report{}, errors.New("--fault must be stall, disk, cap, flap, noisy or none, --mbit must be over 0, and there are always six workers")
 	}
 	lab.Cluster.Workers = 2 * zones.Count
 	if err := errors.Join(c.validate(), lab.IsolateWorkers()); err != nil {
@@ -110,6 +114,27 @@ func (r sickRun) stall() (heal func()) {
 func (r sickRun) slowDisks() (heal func()) {
 	writePlan(r.stage, r.plan, fault.Plan{SyncDelay: 300 * time.Millisecond})
 	return func() { writePlan(r.stage, r.plan, fault.Plan{}) }
+}
+
+// steal has every worker lose 2 to 30% of its time, in pauses of 5 to 50 ms, as guests of overbooked hosts do. Most lose little, and each share changes now and then.
+func (r sickRun) steal() (heal func()) {
+	const changeEvery = 20 * time.Second
+	ctx, end := context.WithCancel(context.Background())
+	var hosts sync.WaitGroup
+	for i := range uint64(2 * zones.Count) {
+		hosts.Go(func() {
+			node, shares := r.deployment.Node(fmt.Sprint("worker-", i)), rand.New(rand.NewPCG(r.Population.Seed, i))
+			for ctx.Err() == nil {
+				share := 0.02 + 0.28*math.Pow(shares.Float64(), 3)
+				for until := time.Now().Add(changeEvery/2 + time.Duration(shares.Int64N(int64(changeEvery)))); time.Now().Before(until) && ctx.Err() == nil; {
+					pause := 5*time.Millisecond + rand.N(45*time.Millisecond)
+					node.Steal(pause)
+					ctxtime.Sleep(ctx, time.Duration(float64(pause)*(1-share)/share))
+				}
+			}
+		})
+	}
+	return func() { end(); hosts.Wait() }
 }
 
 // flap silences the last zone for one second in two.
@@ -201,11 +226,23 @@ func (r sickRun) play(ctx context.Context, parties []*party) {
 		go p.Stop()
 	}
 	r.atLeast("sick workers that are out", out[true], float64(len(r.victims)))
+	r.note("tenants that were handed over", r.handedOver(ctx))
 	r.atMost("healthy workers that are out", out[false], 0)
 	r.report.Errors = map[string]load.Errors{}
 	for _, p := range parties {
 		r.judge(p, wellAt)
 	}
+}
+
+// handedOver returns how many tenants the workers have given away, for being slow or for balance.
+func (r sickRun) handedOver(ctx context.Context) (moves float64) {
+	nodes, _ := r.Admin.Nodes(ctx)
+	for _, n := range nodes {
+		if n.Role == api.RoleWorker {
+			_ = r.AddMetrics(ctx, n.URL, map[string]*float64{"paddock_slow_moves_total": &moves, "paddock_balancer_moves_total": &moves}) // one that is down counts for nothing
+		}
+	}
+	return moves
 }
 
 func (r sickRun) judge(p *party, wellAt int) {
