@@ -36,7 +36,7 @@ type Config struct {
 	// a slow query: use the context for that.
 	RetryFor time.Duration
 	// MaxConns bounds the connections to each worker. Calls wait for one, apart from those
-	// that share further connections to a busy writer. A sixteenth, and at least one, are kept for
+	// that share further connections to a writer. A sixteenth, and at least one, are kept for
 	// transactions that have a write turn, so 1 allows two. Change feeds don't count. The default is 256.
 	MaxConns int
 	// ConcurrentWhenContended lets [DB.Transact] run beside other transactions while they queue for their tenant, unless
@@ -54,8 +54,8 @@ type Client struct {
 	transacts opening // how the statements of a Transact are sent
 }
 
-// crowd is how many calls a writer must have at once before they get a shared connection.
-const crowd = 4
+// shareFrom is the call to a writer that has a shared connection made. A program that makes fewer is better off without.
+const shareFrom = 4
 
 // New returns a Client. It makes no connection yet.
 func New(config Config) (*Client, error) {
@@ -63,14 +63,10 @@ func New(config Config) (*Client, error) {
 	if c.transacts = ordinary; config.ConcurrentWhenContended {
 		c.transacts = retried
 	}
-	sending := delivery.Config{
-		URLs: config.URLs, TLS: config.TLS, RetryFor: c.retryFor, MaxConns: cmp.Or(config.MaxConns, 256), ShareAt: crowd,
+	sender, err := delivery.New(delivery.Config{
+		URLs: config.URLs, TLS: config.TLS, RetryFor: c.retryFor, MaxConns: cmp.Or(config.MaxConns, 256), ShareFrom: shareFrom,
 		ProxyToken: strings.TrimSpace(config.ProxyToken), Dial: config.Dial,
-	}
-	if sending.ProxyToken != "" {
-		sending.ShareAt = 1 // only a shared connection can use it
-	}
-	sender, err := delivery.New(sending)
+	})
 	if err != nil {
 		return nil, err
 	}

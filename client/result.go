@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"database/sql"
 	"errors"
 	"fmt"
@@ -60,8 +61,8 @@ func assign(dest, v any) error {
 		*d = v
 		return nil
 	case *[]byte:
-		if v == nil {
-			*d = nil
+		if blob, is := v.([]byte); is || v == nil {
+			*d = bytes.Clone(blob)
 			return nil
 		}
 		return convert(d, v)
@@ -82,6 +83,10 @@ func assign(dest, v any) error {
 }
 
 func convert[T any](dest *T, v any) error {
+	if same, is := v.(T); is {
+		*dest = same
+		return nil
+	}
 	var converted sql.Null[T]
 	if err := converted.Scan(v); err != nil {
 		return err

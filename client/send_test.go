@@ -299,7 +299,7 @@ func TestATransactionWhoseFirstStatementWasRefusedCommitsNothing(t *testing.T) {
 func TestCallsGoOnWhenAProxyRefusesToUpgrade(t *testing.T) {
 	var upgrades atomic.Int64
 	var crowded sync.WaitGroup
-	crowded.Add(crowd + 1)
+	crowded.Add(shareFrom + 1)
 	names := func(out http.ResponseWriter, r *http.Request) {
 		answer(executed, api.HeaderWriterURL, "http://"+r.Host)(out, r)
 	}
@@ -313,7 +313,7 @@ func TestCallsGoOnWhenAProxyRefusesToUpgrade(t *testing.T) {
 		crowded.Wait()
 		names(out, r)
 	}
-	w := startWorker(t, slices.Concat([]http.HandlerFunc{names}, slices.Repeat([]http.HandlerFunc{gathers}, crowd+1), []http.HandlerFunc{names})...)
+	w := startWorker(t, slices.Concat([]http.HandlerFunc{names}, slices.Repeat([]http.HandlerFunc{gathers}, shareFrom+1), []http.HandlerFunc{names})...)
 	db := connect(t, time.Nanosecond, w.URL).Tenant("a")
 	exec := func() {
 		if _, err := db.Exec(t.Context(), "x"); err != nil {
@@ -322,7 +322,7 @@ func TestCallsGoOnWhenAProxyRefusesToUpgrade(t *testing.T) {
 	}
 	exec()
 	var callers sync.WaitGroup
-	for range crowd {
+	for range shareFrom {
 		callers.Go(exec)
 	}
 	callers.Wait()

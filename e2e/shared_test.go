@@ -13,7 +13,7 @@ import (
 	"paddock/internal/deploy/devcluster"
 )
 
-// Sixteen callers are a crowd, so they share a connection to whichever worker writes.
+// The callers share a connection to whichever worker writes.
 func TestASharedConnectionAppliesEachCallOnce(t *testing.T) {
 	s := startSite(t, devcluster.Config{Workers: 4, Coordinators: 1})
 	ctx := t.Context()

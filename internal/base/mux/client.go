@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -261,6 +262,9 @@ func (o *Options) add(part []byte) {
 	if o.Tail == io.Discard || o.Tail != nil && len(o.Room) > 0 && wire.NewReader(o.Room).Int() == http.StatusOK {
 		_, _ = o.Tail.Write(part)
 	} else {
+		if len(part) > cap(o.Room)-len(o.Room) {
+			o.Room = slices.Grow(o.Room, len(o.Room)+len(part)) // append would copy a long answer five times over
+		}
 		o.Room = append(o.Room, part...)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -52,7 +53,7 @@ func TestOnlyWhatCanBeSentAgainLeavesADeadConnectionEarly(t *testing.T) {
 	t.Parallel()
 	worker := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.(http.Flusher).Flush() }))
 	defer worker.Close()
-	s, _ := New(Config{URLs: []string{worker.URL}, TLS: worker.Client().Transport.(*http.Transport).TLSClientConfig, ShareAt: 100})
+	s, _ := New(Config{URLs: []string{worker.URL}, TLS: worker.Client().Transport.(*http.Transport).TLSClientConfig, ShareFrom: math.MaxInt64})
 	defer s.Close()
 	s.http.Transport.(*http.Transport).DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := Config{}.dial(ctx, network, address)
@@ -116,7 +117,7 @@ func TestAResendAfterATimeoutTakesANewConnection(t *testing.T) {
 		}
 	}))
 	defer worker.Close()
-	s, _ := New(Config{URLs: []string{worker.URL}, ShareAt: 100, MaxConns: 16, RetryFor: time.Minute})
+	s, _ := New(Config{URLs: []string{worker.URL}, ShareFrom: math.MaxInt64, MaxConns: 16, RetryFor: time.Minute})
 	defer s.Close()
 	s.http.Transport.(*http.Transport).DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := Config{}.dial(ctx, network, address)

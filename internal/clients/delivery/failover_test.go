@@ -94,7 +94,7 @@ const queued, places = 500, 40
 
 func withQueuedCrowd(t *testing.T, answerTakes time.Duration, test func(t *testing.T, c *queuedCrowd, hangUp func())) {
 	synctest.Test(t, func(t *testing.T) {
-		s, _ := New(Config{URLs: []string{writer, standby, other}, RetryFor: timing.Hold, KeepPromise: true, MaxConns: queued, ShareAt: 2 * queued})
+		s, _ := New(Config{URLs: []string{writer, standby, other}, RetryFor: timing.Hold, KeepPromise: true, MaxConns: queued, ShareFrom: 2 * queued})
 		c := &queuedCrowd{Sender: s, ends: make(recipient, 2*queued), arrivals: map[string][]time.Time{}}
 		s.http.Transport = fakeWorkers(func(url string) error {
 			c.mu.Lock()
@@ -197,7 +197,7 @@ func TestATenantsRequestsWaitBehindOneThatLooksForItsWriter(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const requests, lasts = 400, 4 * time.Second
-		s, _ := New(Config{URLs: []string{writer, standby}, RetryFor: timing.Hold, KeepPromise: true, MaxConns: requests, ShareAt: 2 * requests})
+		s, _ := New(Config{URLs: []string{writer, standby}, RetryFor: timing.Hold, KeepPromise: true, MaxConns: requests, ShareFrom: 2 * requests})
 		start, inVain, ends := time.Now(), atomic.Int32{}, make(recipient, requests)
 		s.http.Transport = fakeWorkers(func(string) error {
 			if time.Since(start) >= lasts {

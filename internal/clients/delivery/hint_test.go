@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -27,7 +28,7 @@ func TestAFormerWritersAddressGivesNoFinalRefusal(t *testing.T) {
 				t.Cleanup(server.Close)
 				return server.URL
 			}
-			s, _ := New(Config{URLs: []string{serve(workers)}, RetryFor: time.Minute, ShareAt: 100})
+			s, _ := New(Config{URLs: []string{serve(workers)}, RetryFor: time.Minute, ShareFrom: math.MaxInt64})
 			reply, err := s.Send(t.Context(), &Request{Kind: Pipeline, Method: http.MethodPost, Tenant: "acme", Writer: serve(strangers), Lease: 1})
 			if s.Close(); reply.Status != workers.Status || len(keys) != 2 {
 				t.Fatalf("after a stranger's %d came %d and %v, in %d sends", strangers.Status, reply.Status, err, len(keys))

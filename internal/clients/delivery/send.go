@@ -304,7 +304,6 @@ func (s *Sender) exchange(ctx context.Context, to *way, r *Request) (Reply, erro
 		}
 		if to.direct && r.shares() {
 			to.shared.calls.Add(1)
-			defer to.shared.calls.Add(-1)
 		}
 		now := time.Now()
 		f = flight{times: picker.Times{Sent: now, Due: s.allot(r, now)}}

@@ -35,8 +35,8 @@ type Config struct {
 	TLS      *tls.Config   // for https URLs; nil trusts the system's authorities
 	RetryFor time.Duration // after which no new attempt starts
 	MaxConns int           // to each worker, but at least two
-	// ShareAt is how many pipelines a writer must have at once before they get a shared connection.
-	ShareAt int64
+	// ShareFrom is how many pipelines a writer must have been sent before it gets a shared connection.
+	ShareFrom int64
 	// PassOverload makes the OVERLOADED of a tenant's own limits final, unless an earlier attempt is in
 	// doubt. It is for a sender whose callers must hear of overload in order to send less.
 	PassOverload bool

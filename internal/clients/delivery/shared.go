@@ -33,7 +33,7 @@ const askTrustEvery = time.Minute
 // sharedConns are the connections that a worker's pipelines share while they last. One is enough, until it is half full.
 // No call waits for one: until it is there, they go as HTTP requests.
 type sharedConns struct {
-	calls atomic.Int64 // for the worker's own tenants that a goroutine waits for, on these or not
+	calls atomic.Int64 // that goroutines have sent for the worker's own tenants, on these or not
 	// unleased says that the last statement in a write turn needed a confirmation. It is only a hint.
 	unleased atomic.Bool
 	first    atomic.Pointer[mux.Client] // as get last found it, so that most requests need no mutex
@@ -61,7 +61,7 @@ func (s *Sender) share(to *way, r *Request, f *flight, caller mux.Caller) *mux.C
 	if !r.shares() {
 		return nil
 	}
-	conn := s.sharedTo(to, r.Token, s.config.ShareAt)
+	conn := s.sharedTo(to, r.Token, s.config.ShareFrom)
 	if f.conn = conn; conn == nil || r.User != "" && !conn.Timed {
 		return nil
 	}
@@ -80,10 +80,10 @@ func (s *Sender) share(to *way, r *Request, f *flight, caller mux.Caller) *mux.C
 	return call
 }
 
-// sharedTo returns a shared connection to a way's worker. If there is none, and so many direct calls are under way, it has one made for later.
+// sharedTo returns a shared connection to a way's worker. If there is none, and so many direct calls have been sent, it has one made for later.
 // Any other way may lead to a load balancer, which must go on spreading the requests.
-func (s *Sender) sharedTo(to *way, token string, crowd int64) *mux.Client {
-	conn, wanted, closes := to.shared.get(to.direct && to.shared.calls.Load() >= crowd)
+func (s *Sender) sharedTo(to *way, token string, calls int64) *mux.Client {
+	conn, wanted, closes := to.shared.get(to.direct && to.shared.calls.Load() >= calls)
 	if wanted {
 		go func() { to.shared.adopt(s.upgrade(to.worker.URL, token), closes) }()
 	}

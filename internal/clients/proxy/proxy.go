@@ -76,7 +76,7 @@ func New(config Config) (*Proxy, error) {
 		return nil, err
 	}
 	sender, err := delivery.New(delivery.Config{
-		URLs: config.Workers, TLS: config.WorkerTLS, RetryFor: retryFor, MaxConns: maxConns, ShareAt: 1, PassOverload: true, KeepPromise: true, OnLoop: true,
+		URLs: config.Workers, TLS: config.WorkerTLS, RetryFor: retryFor, MaxConns: maxConns, ShareFrom: 1, PassOverload: true, KeepPromise: true, OnLoop: true,
 		ProxyToken: config.Token, Logger: config.Logger,
 	})
 	if err != nil {

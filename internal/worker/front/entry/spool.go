@@ -21,12 +21,13 @@ import (
 	"paddock/internal/worker/admit"
 )
 
-// Large bodies and answers are on the disk for as long as they travel, so that a slow client holds no memory.
+// Large bodies are on the disk for as long as they travel, so that a slow client holds no memory. So are the answers
+// for which their tenant has no share of memory left.
 
 const (
 	// freeAnswer is the size up to which an answer counts as part of its client's connection.
 	freeAnswer = 16 << 10
-	// SmallAnswer is the size up to which an answer is sent from memory, while its tenant has a share of that.
+	// SmallAnswer is the size up to which an answer is sent whatever its tenant has on the disk.
 	SmallAnswer = 256 << 10
 	// SpoolStep is how much of a body is claimed at a time. A client can't hold more by only announcing it.
 	SpoolStep = 1 << 20
@@ -235,18 +236,28 @@ func diskError(err error) error {
 // A heldAnswer is in memory until its client has taken it.
 type heldAnswer struct {
 	*bytes.Reader
+	whole []byte
 	claim *admit.Claim
 }
 
-func (a heldAnswer) Close() error {
+func (a *heldAnswer) Close() error {
 	a.claim.Release()
+	a.Reset(nil)
+	releaseAnswer(a.whole)
+	a.whole = nil
 	return nil
+}
+
+func releaseAnswer(answer []byte) {
+	if len(answer) > SmallAnswer { // a smaller one may lie in a buffer that isn't its own
+		buffer.Release(answer)
+	}
 }
 
 // keepAnswer keeps an answer over freeAnswer for as long as it travels. The caller may use it no more.
 func (e *Entry) keepAnswer(tenant string, answer []byte) io.ReadCloser {
-	if claim := e.SmallAnswers.Claim(tenant); len(answer) <= SmallAnswer && claim.Share(int64(cap(answer))) == nil {
-		return heldAnswer{bytes.NewReader(answer), claim}
+	if claim := e.SmallAnswers.Claim(tenant); claim.Share(int64(cap(answer))) == nil {
+		return &heldAnswer{bytes.NewReader(answer), answer, claim}
 	}
 	return e.spoolAnswer(tenant, answer)
 }
@@ -258,9 +269,7 @@ func (e *Entry) spoolAnswer(tenant string, answer []byte) io.ReadCloser {
 	if err == nil {
 		file.claim.Force(int64(len(answer)))
 		if _, err = file.Write(answer); err == nil {
-			if len(answer) > SmallAnswer { // a smaller one may lie in a buffer that isn't its own
-				buffer.Release(answer)
-			}
+			releaseAnswer(answer)
 			return file
 		}
 		err = errors.Join(err, file.Close())
