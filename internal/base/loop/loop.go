@@ -254,10 +254,10 @@ func (l *loop) do(job Job, began time.Duration) time.Duration {
 	}
 	epoch := l.epoch
 	l.setActive(l.active + 1)
-	hungry := l.watchdog.hungry(began)
+	patience := l.watchdog.hunger(began, l.load.width)
 	l.unlockAndSummon(began)
-	if hungry {
-		l.watchdog.feed()
+	if patience > 0 {
+		l.watchdog.feed(patience)
 	}
 	job.Run()
 	now := clock()

@@ -57,10 +57,11 @@ func (t *Timer) Close() error {
 	return unix.Close(int(t.timer))
 }
 
-// A job that takes between these two times is taken for one that is held up.
+// A job that takes between a third of the patience and all of it is taken for one that is held up.
 const (
-	leastPatience = 500 * time.Microsecond
-	mostPatience  = 1500 * time.Microsecond
+	usualPatience = 1500 * time.Microsecond
+	// sharedPatience is for a loop whose other runners go on meanwhile. To set the timer less often saves 1% of its CPU.
+	sharedPatience = 4 * usualPatience
 )
 
 // A watchdog barks when no job has started for a while. It wakes no thread until then.
@@ -76,16 +77,19 @@ func newWatchdog(bark func()) *watchdog {
 	return w
 }
 
-// hungry says whether the caller must feed it, which is too slow to be done under the loop's mutex.
-func (w *watchdog) hungry(now time.Duration) bool {
-	if w.due >= now+leastPatience {
-		return false
+// hunger returns what the caller must feed it, if anything. That is too slow to be done under the loop's mutex.
+func (w *watchdog) hunger(now time.Duration, runners int) (patience time.Duration) {
+	if patience = usualPatience; runners > 1 {
+		patience = sharedPatience
 	}
-	w.due = now + mostPatience
-	return true
+	if w.due >= now+patience/3 {
+		return 0
+	}
+	w.due = now + patience
+	return patience
 }
 
-func (w *watchdog) feed() { w.timer.set(mostPatience) }
+func (w *watchdog) feed(patience time.Duration) { w.timer.set(patience) }
 
 func (w *watchdog) stop() {
 	if w.due != 0 {

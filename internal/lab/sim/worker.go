@@ -90,7 +90,7 @@ func (k *worker) boot() {
 	k.readFleet()
 	k.checkLog()
 	k.keepVitals()
-	k.every(protocol.TickInterval, func() { k.node.Tick(k.clock()) })
+	k.every(protocol.TickInterval, func() { k.node.Tick(k.clock()); k.node.ReviewAhead(1) })
 	k.every(reviewEvery, func() { k.health.Review(k.clock()) })
 }
 

@@ -1,8 +1,10 @@
 package replication
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // A guard is the mutex around the protocol's node. Work whose caller needs no result can be left
@@ -11,6 +13,7 @@ import (
 type guard struct {
 	mu     sync.Mutex
 	closed atomic.Bool
+	queued atomic.Int32 // callers that wait for mu
 
 	inbox sync.Mutex
 	left  []func()
@@ -38,13 +41,27 @@ func (g *guard) afterwards(e *followUp) {
 
 // do runs fn, unless the guard is closed.
 func (g *guard) do(fn func()) (ran bool) {
-	g.mu.Lock()
+	if !g.mu.TryLock() {
+		g.queued.Add(1)
+		g.mu.Lock()
+		g.queued.Add(-1)
+	}
 	defer g.unlock()
 	ran = !g.closed.Load()
 	if ran {
 		fn()
 	}
 	return ran
+}
+
+// doInSteps runs step until that is done, the time is up or the guard closes. Other callers go first in between.
+func (g *guard) doInSteps(longest time.Duration, step func() (more bool)) {
+	began, more := time.Now(), true
+	for more && time.Since(began) < longest && g.do(func() { more = step() }) {
+		if g.queued.Load() > 0 {
+			runtime.Gosched() // or this would have the mutex again before they have woken
+		}
+	}
 }
 
 // post has fn run soon, in order with other posts, unless the guard closes first.

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 func TestPostsNeverWaitForTheHolderAndKeepTheirOrder(t *testing.T) {
@@ -80,4 +81,22 @@ func TestAClosedGuardRunsNothing(t *testing.T) {
 	if g.do(never) || g.post(never) {
 		t.Error("it is said to have run")
 	}
+}
+
+func TestWorkInStepsLetsOthersPassAndEndsInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var g guard
+		steps, passed := 0, 0
+		g.doInSteps(10*time.Millisecond, func() bool {
+			if steps++; passed != steps-1 {
+				t.Errorf("%d posts have run before step %d", passed, steps)
+			}
+			g.post(func() { passed++ })
+			time.Sleep(time.Millisecond)
+			return true
+		})
+		if steps != 10 {
+			t.Errorf("it made %d steps", steps)
+		}
+	})
 }

@@ -182,12 +182,16 @@ func Start(cfg Config) (*Replicator, error) {
 	return r, nil
 }
 
+// reviewStep is how many replicas take about 40 µs to look over.
+const reviewStep = 32
+
 func (r *Replicator) tick() {
 	for range pulse.Every(r.ctx, protocol.TickInterval) {
 		r.do(func() {
 			r.cfg.Peers.FlushBeats()
 			r.node.Tick(r.cfg.Peers.Now())
 		})
+		r.doInSteps(protocol.TickInterval/4, func() bool { return r.node.ReviewAhead(reviewStep) })
 	}
 }
 

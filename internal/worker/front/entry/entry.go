@@ -41,8 +41,8 @@ type Config struct {
 
 	Bodies       *admit.Pool // the memory for large SQL requests, while they are served
 	SmallBodies  *admit.Pool // the same for those of a few KB. It is apart, so that large ones can't get them refused
-	Answers      *admit.Pool // the memory for large answers from other workers, until they are on the disk
-	SmallAnswers *admit.Pool // the memory for smaller ones, until their clients have them
+	Answers      *admit.Pool // the memory for large answers from other workers, while they arrive
+	SmallAnswers *admit.Pool // the memory for answers, until their clients have them
 	Spool        *admit.Pool // the disk for them and for large answers, while they travel
 	SpoolDir     string
 

@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -75,6 +77,17 @@ func TestALargeSharedAnswerComesWholeFromTheSpool(t *testing.T) {
 	if got, _ := shared.Call(t.Context(), request); got.Status != http.StatusTooManyRequests || r.post("{}").status != got.Status {
 		t.Errorf("over its share of the disk, a tenant got %d", got.Status)
 	}
+}
+
+func TestALongAnswerNeedsNoDiskWhileItsTenantHasMemory(t *testing.T) {
+	want := strings.Repeat("0123", entry.SmallAnswer)
+	var log strings.Builder
+	r := newRig(t, func(context.Context, *call.Request) (call.Answer, error) { return call.Answer{Body: []byte(want)}, nil })
+	r.SQL.SpoolDir, r.SQL.Logger = filepath.Join(t.TempDir(), "missing"), slog.New(slog.NewTextHandler(&log, nil))
+	if got := r.post("{}"); got.body != want || log.Len() > 0 {
+		t.Errorf("got %d bytes, and the worker logged %q", len(got.body), &log)
+	}
+	r.awaitSpool(func(int64) bool { return r.SmallAnswers.Used() == 0 })
 }
 
 func TestUnreadAnswersCannotFillTheDisk(t *testing.T) {
