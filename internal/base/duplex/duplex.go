@@ -54,6 +54,7 @@ type Conn struct {
 	arrivals atomic.Uint64
 	asked    atomic.Int64 // when the first write since the last arrival began, since born; 0 if none has
 
+	fresh    atomic.Bool // the writer hasn't been told of the queue
 	mu       sync.Mutex
 	queue    *[]byte   // nil while it is empty
 	wanted   bool      // somebody has found no room

@@ -12,18 +12,28 @@ var queues = sync.Pool{New: func() any { return new([]byte) }}
 
 // Send queues the parts in a row. It never blocks, so the caller must bound what is unsent.
 func (c *Conn) Send(parts ...[]byte) {
+	c.Queue(parts...)
+	c.Flush()
+}
+
+// Queue is Send for a caller that holds a busy mutex. It must call [Conn.Flush] once it has released that.
+func (c *Conn) Queue(parts ...[]byte) {
 	c.mu.Lock()
-	first := c.queue == nil && c.cause == nil
-	if first {
+	defer c.mu.Unlock()
+	if c.queue == nil && c.cause == nil {
 		c.queue = queues.Get().(*[]byte)
+		c.fresh.Store(true)
 	}
 	if c.queue != nil {
 		for _, part := range parts {
 			*c.queue = append(*c.queue, part...)
 		}
 	}
-	c.mu.Unlock()
-	if first {
+}
+
+// Flush has what is queued written soon. It never blocks.
+func (c *Conn) Flush() {
+	if c.fresh.Load() && c.fresh.Swap(false) {
 		c.flush()
 	}
 }

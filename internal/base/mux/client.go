@@ -47,6 +47,7 @@ type Client struct {
 	ticks    uint
 	ticking  bool
 	servedAt uint // the tick in which a call last succeeded
+
 	inquiry
 }
 
@@ -102,6 +103,7 @@ func (c *Client) Call(ctx context.Context, r Request[string]) (Answer, error) {
 // Start sends a request, or fails with [ErrNotSent]. It never blocks. Somebody must wait for the call.
 func (c *Client) Start(r Request[string], with Options) (*Call, error) {
 	k, head := r.appendHead(make([]byte, 0, headRoom))
+	defer c.conn.Flush() // which may wake a thread, and so holds no mutex
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.retired.Load() || int(c.inUse.Load()) == c.limit || len(head)+len(r.Body) > maxPayload || c.inUse.Load() > 0 && c.conn.Silent(maxQuiet) {
@@ -119,7 +121,7 @@ func (c *Client) Start(r Request[string], with Options) (*Call, error) {
 		c.ticking = true
 		time.AfterFunc(maxQuiet/2, c.wakeSlow)
 	}
-	send(c.conn, k, call.slot, head, r.Body)
+	queue(c.conn, k, call.slot, head, r.Body)
 	return call, nil
 }
 
@@ -210,10 +212,7 @@ func (l *listener) Ended(cause error) {
 	c.conn.Close(cause)
 	c.mu.Lock()
 	c.retired.Store(true)
-	for _, q := range c.questions {
-		defer q.settle(false)()
-	}
-	c.questions = nil
+	defer c.dropQuestions()
 	for _, call := range c.slots {
 		if call != nil {
 			call.err = fmt.Errorf("the shared connection broke: %w", cause)
@@ -269,19 +268,16 @@ func (o *Options) add(part []byte) {
 	}
 }
 
-// finish frees a call's slot, and hands it back. It returns whom to wake, if anybody, once the mutex is released.
+// finish frees a call's slot, and hands it back. It returns what [Call.wake] needs once the mutex is released.
 func (c *Client) finish(call *Call) Caller {
 	c.slots[call.slot], c.free = nil, append(c.free, call.slot)
 	c.inUse.Add(-1)
-	caller := call.with.Caller
-	if caller == nil {
-		call.done <- struct{}{}
-	}
-	return caller
+	return call.with.Caller
 }
 
 func (call *Call) wake(caller Caller) {
 	if caller == nil {
+		call.done <- struct{}{}
 		return
 	}
 	if call.ended = true; call.err != nil {

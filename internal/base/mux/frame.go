@@ -99,8 +99,14 @@ func header(k kind, slot, size int) [headerSize]byte {
 	return [...]byte{byte(k), byte(size), byte(size >> 8), byte(slot), byte(slot >> 8)}
 }
 
-// send queues a frame whose payload is head and then body.
+// send sends a frame whose payload is head and then body.
 func send(conn *duplex.Conn, k kind, slot int, head, body []byte) {
+	queue(conn, k, slot, head, body)
+	conn.Flush()
+}
+
+// queue is send for a caller that will flush the connection.
+func queue(conn *duplex.Conn, k kind, slot int, head, body []byte) {
 	h := header(k, slot, len(head)+len(body))
-	conn.Send(h[:], head, body)
+	conn.Queue(h[:], head, body)
 }

@@ -7,6 +7,7 @@ import (
 	"hash/maphash"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"paddock/api"
@@ -52,7 +53,8 @@ var (
 type throttle struct {
 	gate    *pace.Gate
 	most    float64
-	backlog *backlog // the Sender's
+	backlog *backlog    // the Sender's
+	whole   atomic.Bool // an answer would change nothing
 
 	mu             sync.Mutex
 	limit, resends float64
@@ -122,6 +124,9 @@ func (t *throttle) length() int {
 
 // served notes an answer.
 func (t *throttle) served() {
+	if t.whole.Load() {
+		return
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.resends = min(t.resends+1.0/answersPerRefusal, t.most)
@@ -131,6 +136,8 @@ func (t *throttle) served() {
 	case t.shedding || t.limit < t.most:
 		t.shedding = false
 		t.resize(t.limit + 1)
+	default:
+		t.whole.Store(t.resends == t.most)
 	}
 }
 
@@ -171,6 +178,7 @@ func (t *throttle) follow(direct *throttle) {
 }
 
 func (t *throttle) resize(limit float64) {
+	t.whole.Store(false)
 	t.limit = min(max(limit, 1), t.most)
 	t.gate.Resize(int(t.limit), slowAfter, t.length())
 	if t.limit < t.most && !t.widening {
