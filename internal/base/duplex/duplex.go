@@ -69,7 +69,7 @@ func New(stream io.ReadWriteCloser, socket *loop.Socket) *Conn {
 	c := &Conn{stream: stream, socket: socket, reach: MaxHeld}
 	c.eased.L, c.roomy.L = &c.reading, &c.mu
 	if socket != nil {
-		c.offer, c.flush = loop.NewTask(c.read).Soon, loop.NewTask(c.write).Defer
+		c.offer, c.flush = socket.ReadAgain, loop.NewTask(c.write).Defer
 		socket.NeverBlock(c.flush)
 	} else {
 		c.useGoroutines()

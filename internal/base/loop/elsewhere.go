@@ -23,6 +23,7 @@ type Socket struct {
 type socketMethods interface {
 	syscall.Conn
 	OnReadable(read func())
+	ReadAgain()
 	NeverBlock(drained func())
 	Unsent() int
 	Unread() int

@@ -93,6 +93,13 @@ func (s *Socket) OnReadable(read func()) {
 	task.Soon()
 }
 
+// ReadAgain has the function of [Socket.OnReadable] called soon, if there is one. It never blocks.
+func (s *Socket) ReadAgain() {
+	if task := s.in.task.Load(); task != nil {
+		task.Soon()
+	}
+}
+
 // NeverBlock has Write keep what the kernel won't take, for the loop to send. drained is called there once that is gone,
 // or can't be sent, which the next Write reports. With nil, writes block again. Nothing may be unsent then.
 func (s *Socket) NeverBlock(drained func()) {

@@ -91,7 +91,9 @@ func (t *Throttle) staleAt(now time.Duration) bool {
 // refresh ends a narrowing that no commit has confirmed lately: the worker may have lost all its tenants to its cause.
 // But if the links lag, the commits are only late, and requests must count for as long as those now take.
 func (t *Throttle) refresh() {
-	t.mu.Lock()
+	if !t.mu.TryLock() {
+		return // the next request that has to wait will see to it
+	}
 	defer t.mu.Unlock()
 	if t.lag() == 0 && t.staleAt(unixNow()) {
 		t.law.forget()

@@ -70,6 +70,7 @@ func newHold() *hold {
 	}
 	settled := func(err error) {
 		h.outcome = err
+		h.tenure.noteEarliest()
 		h.tenure.replicator.afterwards(&h.reply)
 	}
 	h.begin = func() {

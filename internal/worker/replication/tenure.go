@@ -24,8 +24,9 @@ type Tenure struct {
 	unclaimed  bool // when it began
 	view       atomic.Pointer[view]
 	last       atomic.Uint64
-	offered    lease.TXID  // the last in any head that was sent, which others may read at once; guarded by the replicator's mutex
-	hurried    atomic.Bool // a Hurry notice is waiting
+	earliest   atomic.Uint64 // as it was last noted
+	offered    lease.TXID    // the last in any head that was sent, which others may read at once; guarded by the replicator's mutex
+	hurried    atomic.Bool   // a Hurry notice is waiting
 	retired    atomic.Bool
 	tap        func(end lease.Pos, record []byte)
 }
@@ -66,7 +67,18 @@ func (t *Tenure) LastCommitted() (txid lease.TXID, known bool) {
 // Earliest returns the first version that a read may see, if it has already arrived (R2).
 func (t *Tenure) Earliest() lease.TXID {
 	earliest := t.Last()
-	t.replicator.do(func() { earliest = max(t.core.Earliest(), t.offered) })
+	if lease.TXID(t.earliest.Load()) < earliest { // the last will always do, so only an earlier one needs the mutex
+		t.replicator.do(func() { earliest = t.noteEarliest() })
+	}
+	return earliest
+}
+
+// noteEarliest needs the replicator's mutex.
+func (t *Tenure) noteEarliest() lease.TXID {
+	earliest := max(t.core.Earliest(), t.offered)
+	if uint64(earliest) != t.earliest.Load() {
+		t.earliest.Store(uint64(earliest))
+	}
 	return earliest
 }
 
