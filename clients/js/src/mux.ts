@@ -4,7 +4,7 @@ import type { Socket } from "node:net";
 import { type Bytes, Reader, uint } from "./wire.js";
 
 export const kinds = { request: 1, cancel: 2, part: 3, answer: 4, retire: 5, urgent: 6, beside: 8, question: 9, verdict: 10 };
-export const flags = { tagged: 128, timed: 64, borrows: 32 };
+export const flags = { tagged: 128, timed: 64, borrows: 32, named: 16 };
 
 /** The condition of an answer that may be shown as it is. No replica meets it, so it also serves as a ping. */
 export const noCondition: Bytes = "\0\0\0\0\0";

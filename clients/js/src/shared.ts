@@ -33,6 +33,7 @@ const carried: Partial<Record<string, RegExp>> = {
   "paddock-public-url": anything,
   "paddock-request-id": /^[0-9a-f]{16}$/,
   "paddock-stamp": anything,
+  "paddock-user": /^./,
   traceparent: /^00-[0-9a-f]{32}-[0-9a-f]{16}-[0-9a-f]{2}$/,
 };
 
@@ -107,13 +108,17 @@ const randomId = () => {
 
 /** Returns a request's kind, and all of it that precedes its tenant. */
 function headOf(headers: Fields, id: string, witness?: Witness): [kind: number, head: Bytes] {
-  const { traceparent, "paddock-clock": clock, "paddock-patience": patience } = headers;
+  const { traceparent, "paddock-clock": clock, "paddock-user": user, "paddock-patience": patience } = headers;
   let kind = flags.tagged | ("paddock-borrow" in headers ? flags.borrows : 0);
   let head = fixed(id) + bool(traceparent !== undefined);
   if (traceparent) head += Buffer.from(traceparent.slice(3, 35) + traceparent.slice(36, 52), "hex").toString("latin1");
   if (clock) {
     kind |= flags.timed;
     head += fixed(clock.slice(0, 16)) + fixed(clock.slice(17, 33)) + uint(Number(clock.slice(34)));
+  }
+  if (user) {
+    kind |= flags.named;
+    head += text(user);
   }
   if (witness) return [kind | kinds.beside, head + fixed(witness.replica.toString(16)) + bool(witness.near) + uint(Number(patience ?? 0))];
   return patience ? [kind | kinds.urgent, head + uint(Number(patience))] : [kind | kinds.request, head];

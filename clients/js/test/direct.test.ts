@@ -42,5 +42,6 @@ test("with a proxy's token, standbys confirm the reads, and each sees the last w
   const post = (more: object) => send(`${tenant.writerUrl}v2/pipeline`, { method: "POST", headers: { ...headers, ...more }, body: '{"requests":[]}' });
   const answer = await post({ "paddock-request-id": id });
   assert.ok(answer.ok && Number(answer.headers.get("Paddock-Txid")) > rows && answer.headers.get("Paddock-Request-Id") === id);
+  assert.deepEqual([(await post({ "paddock-user": "ann" })).status, (await post({ "paddock-user": "ann".repeat(1000) })).status], [200, 400]);
   assert.equal((await post({ authorization: "Bearer wrong" })).status, 401);
 });
