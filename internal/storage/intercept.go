@@ -52,8 +52,12 @@ func (s intercepted) List(ctx context.Context, q Query) (Page, error) {
 	return get(ctx, s, Call{Kind: "list"}, func(ctx context.Context) (Page, error) { return s.inner.List(ctx, q) })
 }
 
-func (s intercepted) Leases(ctx context.Context) ([]Entry, error) {
-	return get(ctx, s, Call{Kind: "list"}, s.inner.Leases)
+func (s intercepted) Leases(ctx context.Context, writers func(string) bool) ([]Entry, error) {
+	return get(ctx, s, Call{Kind: "list"}, func(ctx context.Context) ([]Entry, error) { return s.inner.Leases(ctx, writers) })
+}
+
+func (s intercepted) Changes(ctx context.Context, since Cursor) (Changes, error) {
+	return get(ctx, s, Call{Kind: "list"}, func(ctx context.Context) (Changes, error) { return s.inner.Changes(ctx, since) })
 }
 
 func (s intercepted) Due(ctx context.Context, now int64, limit int) ([]Reminder, error) {

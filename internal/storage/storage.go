@@ -59,6 +59,18 @@ type Page struct {
 	Next    string // the name to go on after, or "" at the end. Only this ends a listing
 }
 
+// A Cursor stands for the beginning of a call of [Heads.Changes]. It is only for that storage, and says nothing once that has gone back.
+type Cursor []byte
+
+// Changes is the result of [Heads.Changes].
+type Changes struct {
+	// Complete says that Names has, in order, every tenant that was open when the call began, or whose head changed
+	// between the cursor and then. It may have any others.
+	Complete bool
+	Names    []string
+	Next     Cursor // none if storage won't be able to tell next time either
+}
+
 // A Reminder says that a name may have reached its sweep time.
 type Reminder struct {
 	Name    string
@@ -106,9 +118,12 @@ type Heads interface {
 	// Dismiss ends a reminder, unless its name's head has that sweep time, or may yet get it.
 	Dismiss(ctx context.Context, r Reminder) error
 	// Leases returns, in order, the tenants whose heads have members, each with only its head's version and members, and
-	// those that are [Entry.Unreadable]. It shows at least what a listing would. On stores its cost doesn't depend on how
-	// many are cold. With an error it may still return some.
-	Leases(ctx context.Context) ([]Entry, error)
+	// any [Entry.Unreadable] that may. It has every lease that lasts through the call, but may leave out those whose writers
+	// aren't chosen, unless that is nil. Its cost doesn't depend on how many are cold. With an error it may still return some.
+	Leases(ctx context.Context, writers func(worker string) bool) ([]Entry, error)
+	// Changes returns the tenants whose heads have changed since an earlier call, or that are open, if storage can tell.
+	// Its cost depends only on how many those are.
+	Changes(ctx context.Context, since Cursor) (Changes, error)
 }
 
 // Files keeps immutable files beneath each name, fenced by that name's promised number.

@@ -38,7 +38,7 @@ func (r *rig) giveStates(store string, states map[string][]storage.State) {
 }
 
 func (r *rig) leased() (names []string) {
-	leases, err := r.Leases(r.Context())
+	leases, err := r.Leases(r.Context(), nil)
 	must(r, err)
 	for _, e := range leases {
 		names = append(names, e.Name)

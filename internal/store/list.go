@@ -18,6 +18,9 @@ import (
 // List implements [storage.Storage]. It settles a head that only part of a quorum has, where it can, so
 // that no later listing shows an earlier one.
 func (c *Client) List(ctx context.Context, of storage.Query) (storage.Page, error) {
+	if of.Names != nil {
+		return c.listNames(ctx, of.Names)
+	}
 	all, err := gather(ctx, c, func(ctx context.Context, group []string, owned []int) (heads []listed, err error) {
 		if slots.Pinned(of.Prefix) && !slices.Contains(owned, slots.Of(of.Prefix)) {
 			return nil, nil // those names share one slot, so they don't wait for the other groups

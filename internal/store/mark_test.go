@@ -19,7 +19,7 @@ func TestAGroupThatLacksACallsMarkChangesNothing(t *testing.T) {
 	_, read := held.Read(ctx, "absent")
 	_, hint := held.Read(ctx, tenant(0))
 	_, list := held.List(ctx, storage.Query{Limit: 10})
-	_, leases := held.Leases(ctx)
+	_, leases := held.Leases(ctx, nil)
 	_, files := held.ListFiles(ctx, tenant(0))
 	for call, err := range map[string]error{
 		"claim": claim, "read of no tenant": read, "read": hint, "listing": list, "listing of leases": leases, "listing of files": files,

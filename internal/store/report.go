@@ -38,6 +38,8 @@ type report struct {
 	Prompt      bool   `json:"prompt,omitempty"`      // its disk finishes fsyncs in time
 	Unwitnessed string `json:"unwitnessed,omitempty"` // why a crash would leave it with no proof of its disk
 
+	Changes reading `json:"changes,omitzero"`
+
 	olddisk.Card
 }
 
@@ -91,6 +93,8 @@ func (n *node) report(to string) report {
 	r.Storage = uint64(n.calls.storage())
 	r.Emptied = r.Storage == 0 && n.emptied.Load()
 	r.Offer.Start, r.Cursors = n.heads.start, map[string]disk.Position{}
+	r.Changes.Start = n.heads.start
+	r.Changes.Uptime, r.Changes.Remembers = n.disk.Remembers()
 	for _, l := range n.links {
 		r.Cursors[l.name] = *l.cursor.Load()
 		if l.name == to {

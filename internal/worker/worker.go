@@ -26,8 +26,8 @@ import (
 	"paddock/internal/cluster/token"
 	"paddock/internal/storage"
 	"paddock/internal/storage/isolation"
+	"paddock/internal/storage/leaselist"
 	"paddock/internal/storage/metered"
-	"paddock/internal/storage/s3"
 	"paddock/internal/store"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/borrower"
@@ -70,7 +70,8 @@ type worker struct {
 
 	node      *cluster.Node
 	storage   storage.Storage
-	stores    *store.Client // nil with S3
+	stores    *store.Client    // nil with S3
+	lists     *leaselist.Lists // nil with stores
 	binding   *cluster.Binding
 	isolation *isolation.Watch
 	records   *cluster.Records
@@ -150,7 +151,7 @@ func (w *worker) join(ctx context.Context) (err error) {
 		isolation.Uploader
 	}
 	if w.Storage != "" {
-		shared, err = s3.Open(ctx, w.Storage)
+		shared, err = w.openBucket(ctx)
 	} else {
 		w.stores, err = store.NewClient(w.node.Peers(), w.Node.Stores)
 		shared = w.stores
@@ -272,6 +273,7 @@ func (w *worker) startChores(context.Context) error {
 		Active: w.elected(".janitor"), Crew: w.crew, Distant: w.stores == nil, Expire: w.expire, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	}
 	w.tasks.Go(func() { janitor.Run(w.ctx) })
+	w.tasks.Go(w.keepLists)
 	w.tasks.Go(func() { w.past.Run(w.ctx) })
 	w.tasks.Go(func() { w.migrations.Run(w.ctx) })
 	w.tasks.Go(func() { w.keepReserve(w.ctx) })

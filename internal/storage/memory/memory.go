@@ -7,11 +7,13 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/wire"
 	"paddock/internal/storage"
 )
 
@@ -20,13 +22,16 @@ type Storage struct {
 	mu     sync.Mutex
 	states map[string]storage.State
 	files  map[string]map[string][]byte // by name, then by file
+
+	id, taken uint64
+	changed   map[string]uint64 // how many heads had been taken with each name's last
 }
 
 var _ storage.Storage = (*Storage)(nil)
 
 // New returns an empty storage.
 func New() *Storage {
-	return &Storage{states: map[string]storage.State{}, files: map[string]map[string][]byte{}}
+	return &Storage{states: map[string]storage.State{}, files: map[string]map[string][]byte{}, id: rand.Uint64() | 1, changed: map[string]uint64{}}
 }
 
 // Read implements [storage.Storage].
@@ -65,6 +70,10 @@ func (s *Storage) change(ctx context.Context, name string, rule func(storage.Sta
 	if err := verdict(ctx, ok); err != nil {
 		return err
 	}
+	if next.Head.Version != s.states[name].Head.Version {
+		s.taken++
+		s.changed[name] = s.taken
+	}
 	s.states[name] = next
 	return nil
 }
@@ -74,6 +83,14 @@ func (s *Storage) List(ctx context.Context, q storage.Query) (storage.Page, erro
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var entries []storage.Entry
+	if q.Names != nil {
+		for _, name := range q.Names {
+			if head := s.states[name].Head; head.Lease != 0 {
+				entries = append(entries, storage.Entry{Name: name, Head: head})
+			}
+		}
+		return storage.Page{Entries: entries}, ctx.Err()
+	}
 	for _, name := range slices.Sorted(maps.Keys(s.states)) {
 		if head := s.states[name].Head; name > q.Start() && strings.HasPrefix(name, q.Prefix) && head.Lease != 0 {
 			entries = append(entries, storage.Entry{Name: name, Head: head})
@@ -83,8 +100,24 @@ func (s *Storage) List(ctx context.Context, q storage.Query) (storage.Page, erro
 }
 
 // Leases implements [storage.Storage].
-func (s *Storage) Leases(ctx context.Context) ([]storage.Entry, error) {
+func (s *Storage) Leases(ctx context.Context, _ func(string) bool) ([]storage.Entry, error) {
 	return storage.ScanLeases(ctx, s)
+}
+
+// Changes implements [storage.Storage]. A cursor is the storage's id, and how many heads it has taken.
+func (s *Storage) Changes(ctx context.Context, since storage.Cursor) (changes storage.Changes, _ error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := wire.NewReader(since)
+	id, then := r.Fixed(), r.Uint()
+	changes.Next, changes.Complete = wire.Uint(wire.Fixed(nil, s.id), s.taken), id == s.id
+	for name, at := range s.changed {
+		if changes.Complete && lease.ValidName(name) && (at > then || !s.states[name].Head.Cold()) {
+			changes.Names = append(changes.Names, name)
+		}
+	}
+	slices.Sort(changes.Names)
+	return changes, ctx.Err()
 }
 
 // Due implements [storage.Storage].

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/zeebo/xxh3"
 
 	"paddock/internal/base/lease"
@@ -97,7 +96,10 @@ func unreadable(err error) bool {
 }
 
 // Read implements [storage.Storage].
-func (s *Storage) Read(ctx context.Context, name string, _ ...storage.ReadOption) (storage.State, error) {
+func (s *Storage) Read(ctx context.Context, name string, opts ...storage.ReadOption) (storage.State, error) {
+	if slices.Contains(opts, storage.MayBeStale) { // the first call of a wake
+		s.expect(name, true)
+	}
 	o, err := s.load(ctx, name)
 	if err == nil {
 		s.heads.Add(name, o)
@@ -123,7 +125,7 @@ func (s *Storage) swap(ctx context.Context, name string, change func(object) (ob
 			continue // only the bucket can say that no later number was promised
 		case !unchanged:
 			if next.reminded, err = s.remind(ctx, name, old.reminded, next.Head); err == nil {
-				next.etag, err = s.replace(ctx, name, old, next)
+				next.etag, err = s.replaceListed(ctx, name, old, next)
 			}
 			if errors.Is(err, errConflict) {
 				continue
@@ -138,25 +140,21 @@ func (s *Storage) swap(ctx context.Context, name string, change func(object) (ob
 
 func (s *Storage) replace(ctx context.Context, name string, old, next object) (etag string, err error) {
 	next.storage = s.id()
-	if old.etag != "" {
-		// At most one of the two applies, however late the other arrives, since no ETag recurs.
-		err = s.inTurn(ctx, next.Promised == old.Promised, func(ctx context.Context) (err error) {
-			etag, err = hedged(ctx, &s.writes, func(ctx context.Context) (string, error) {
-				return s.put(ctx, headsFolder+name, next.encode(), condition{match: &old.etag})
-			})
-			return err
-		})
-		return etag, err
+	write := func(ctx context.Context) (err error) {
+		etag, err = s.swapObject(ctx, headsFolder+name, old.etag, next.encode())
+		return err
 	}
-	etag, err = s.put(ctx, headsFolder+name, next.encode(), condition{noneMatch: aws.String("*")})
-	if err != nil {
-		return "", err
+	if old.etag == "" {
+		err = write(ctx)
+	} else {
+		err = s.inTurn(ctx, next.Promised == old.Promised, write)
 	}
-	return etag, s.confirm(ctx) // an empty bucket meets that condition too
+	return etag, err
 }
 
 // Claim implements [storage.Storage].
 func (s *Storage) Claim(ctx context.Context, name string, n lease.Number) (lease.Head, error) {
+	s.expect(name, false)
 	me := rand.Uint64()
 	won, err := s.swap(ctx, name, func(o object) (object, bool) {
 		if o.Promised == n && o.claimant == me {
@@ -195,6 +193,10 @@ const shortenAfter = 2 * time.Second
 
 // List implements [storage.Storage].
 func (s *Storage) List(ctx context.Context, q storage.Query) (page storage.Page, _ error) {
+	if q.Names != nil {
+		entries, err := s.entries(ctx, q, q.Names, nil)
+		return storage.Page{Entries: entries}, err
+	}
 	tags := map[string]uint64{}
 	names, next, err := s.firstNames(ctx, q.Prefix, q.Start(), q.Limit, tags)
 	if err != nil {
@@ -215,11 +217,6 @@ func (s *Storage) List(ctx context.Context, q storage.Query) (page storage.Page,
 	page = storage.FirstPage(page.Entries, q.Limit)
 	page.Next = cmp.Or(page.Next, next)
 	return page, nil
-}
-
-// Leases implements [storage.Storage]. An index would cost every wake another write, and its wait.
-func (s *Storage) Leases(ctx context.Context) ([]storage.Entry, error) {
-	return storage.ScanLeases(ctx, s)
 }
 
 // entries returns those of the names that have heads. It reads none whose tag in the bucket's listing is known.

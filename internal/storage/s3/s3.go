@@ -30,11 +30,13 @@ import (
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/pace"
 	"paddock/internal/storage"
+	"paddock/internal/storage/leaselist"
 )
 
 const (
 	maxConnections = 1024
-	readsAtOnce    = 32 // of one listing's heads
+	readsAtOnce    = 32   // of one listing's heads
+	maxKeys        = 1000 // in a page
 	cachedHeads    = 32 << 10
 	attemptTimeout = 3 * time.Second // at first; it doubles with each attempt that runs out of it
 	slowBytesPerS  = 4 << 20
@@ -57,7 +59,8 @@ type Storage struct {
 
 	// heads saves the read before a conditional write. An entry that is out of date only costs a try.
 	heads *lru.Cache[string, object]
-	bound atomic.Uint64 // a storage.ID
+	lists *leaselist.Lists // nil in a process that writes no tenant's head
+	bound atomic.Uint64    // a storage.ID
 	// versioned is set once a deletion has only hidden its object.
 	versioned atomic.Bool
 }
@@ -297,7 +300,7 @@ func (s *Storage) pages(ctx context.Context, folder, prefix, after string, size 
 // objects yields, a page at a time, the objects whose keys start with prefix and follow after.
 func (s *Storage) objects(ctx context.Context, prefix, after string, size int) iter.Seq2[[]types.Object, error] {
 	return func(yield func([]types.Object, error) bool) {
-		in := &s3.ListObjectsV2Input{Bucket: s.bucket, Prefix: s.key(prefix), MaxKeys: aws.Int32(int32(min(max(size, 1), 1000)))}
+		in := &s3.ListObjectsV2Input{Bucket: s.bucket, Prefix: s.key(prefix), MaxKeys: aws.Int32(int32(min(max(size, 1), maxKeys)))}
 		if after != "" {
 			in.StartAfter = s.key(after)
 		}

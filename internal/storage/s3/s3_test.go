@@ -36,6 +36,10 @@ func TestOnARealServer(t *testing.T) {
 	t.Run("contract under faults", func(t *testing.T) {
 		storagetest.Run(t, open(t, s3test.Proxy(t, server, s3test.Sometimes(3, 1)), "faulty/deep/"))
 	})
+	t.Run("contract with lists of leases, under faults", func(t *testing.T) {
+		storagetest.Run(t, listing(t, open(t, s3test.Proxy(t, server, s3test.Sometimes(10, 1)), "listed")))
+	})
+	t.Run("lists of leases", func(t *testing.T) { testLists(t, server) })
 	t.Run("contract with hedges that meet their own writes", func(t *testing.T) { hedgedContract(t, server, "hedged", true) })
 	t.Run("contract with writes that arrive after their hedges", func(t *testing.T) { hedgedContract(t, server, "overtaken", false) })
 	t.Run("a reply that is no answer is asked for again", func(t *testing.T) {

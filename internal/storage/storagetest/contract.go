@@ -27,6 +27,7 @@ func Run(t *testing.T, s storage.Storage) {
 	t.Run("files", func(t *testing.T) { files(t, s) })
 	t.Run("file fencing", func(t *testing.T) { fileFencing(t, s) })
 	t.Run("due", func(t *testing.T) { due(t, s) })
+	t.Run("names", func(t *testing.T) { someNames(t, s) })
 	t.Run("leases", func(t *testing.T) { leases(t, s) })
 }
 
@@ -259,6 +260,15 @@ func Due(ctx context.Context, s storage.Storage, now int64, limit int) (names []
 	return names, errors.Join(err, again)
 }
 
+func someNames(t *testing.T, s storage.Storage) {
+	ctx := t.Context()
+	for _, name := range []string{"some-a", "some-ab", "some-b"} {
+		Must(t, s.Publish(ctx, name, Head(1, 1)))
+	}
+	page, err := s.List(ctx, storage.Query{Names: []string{"some", "some-a", "some-b", "some-c"}})
+	want(t, storage.Page{Entries: []storage.Entry{{Name: "some-a", Head: Head(1, 1)}, {Name: "some-b", Head: Head(1, 1)}}})(page, err)
+}
+
 func leases(t *testing.T, s storage.Storage) {
 	ctx, cold := t.Context(), Head(1, 2)
 	cold.Members = nil
@@ -269,7 +279,7 @@ func leases(t *testing.T, s storage.Storage) {
 			Must(t, s.Publish(ctx, name, head))
 		}
 	}
-	all, err := s.Leases(ctx)
+	all, err := s.Leases(ctx, nil)
 	all = slices.DeleteFunc(all, func(e storage.Entry) bool { return !strings.Contains(e.Name, "held-") })
 	want(t, []storage.Entry{{Name: "held-open", Head: Head(1, 1).Brief()}, {Name: "held-woken", Head: Head(2, 1).Brief()}})(all, err)
 }

@@ -41,6 +41,15 @@ func (d *Disk) NoteChange(name string) {
 	c.list = append(c.list, change{strings.Clone(name), time.Since(c.began)})
 }
 
+// Remembers returns for how long the store has run, and for how much of that it has all the changes.
+func (d *Disk) Remembers() (uptime, remembered time.Duration) {
+	c := &d.changes
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	uptime = time.Since(c.began)
+	return uptime, uptime - c.forgot
+}
+
 // since returns a slice that nobody changes.
 func (c *changes) since(moment time.Time) (_ []change, known bool) {
 	c.mu.Lock()

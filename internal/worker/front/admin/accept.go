@@ -189,7 +189,7 @@ func (f *Fleet) planAcceptance(ctx context.Context, which api.AcceptLoss) (accep
 		}
 	}
 	if which.All {
-		plan.unreadable, err = eachLease(ctx, f.Storage, consider)
+		plan.unreadable, err = eachLease(ctx, f.Storage, nil, consider)
 		return plan, err
 	}
 	for _, tenant := range which.Tenants {

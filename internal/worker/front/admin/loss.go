@@ -45,6 +45,7 @@ type losses struct {
 	absent     []string // those of their workers that are down
 	unreadable []string // whose heads don't say whether they are any of those
 	searching  bool     // a scan is due, and has failed or not finished
+	early      bool     // it found nothing, but its starts aren't stored yet
 	of         starts   // with which a scan has ended
 }
 
@@ -59,7 +60,7 @@ func (f *Fleet) findLosses(ctx context.Context, s survey) (l losses) {
 			if found := f.search.found.Load(); found != nil {
 				l.waiting, l.forgotten, l.absent = slices.Clone(found.waiting), found.forgotten, found.absent
 				l.unreadable = found.unreadable
-				l.searching = l.searching && (len(l.unreadable) == 0 || !maps.Equal(found.of, s.starts()))
+				l.searching = l.searching && (len(l.unreadable) == 0 && !found.early || !maps.Equal(found.of, s.starts()))
 			}
 		}
 	}
@@ -113,9 +114,13 @@ func (s survey) mayHaveLost(checked starts) bool {
 
 // repaired says whether every worker has answered, and none holds a lease that has lost a member.
 func (s survey) repaired() bool {
+	return !s.repairing() && !slices.ContainsFunc(s.view.Workers(), func(m cluster.Member) bool { return !s.serves(m.Name) })
+}
+
+func (s survey) repairing() bool {
 	var f findings
 	s.judgeTenants(&f)
-	return len(f.risks) == 0 && !slices.ContainsFunc(s.view.Workers(), func(m cluster.Member) bool { return !s.serves(m.Name) })
+	return len(f.risks) > 0
 }
 
 func (f *Fleet) searchHeads(ctx context.Context, s survey) error {
@@ -130,10 +135,15 @@ func (f *Fleet) searchHeads(ctx context.Context, s survey) error {
 	f.search.checked.Store(&checked)
 	switch {
 	case s.mayHaveLost(checked):
-		found, err := f.scanForLosses(ctx, s)
-		f.search.found.Store(&found)
-		if err != nil || len(found.waiting)+len(found.forgotten)+len(found.unreadable) > 0 {
-			return err
+		if last := f.search.found.Load(); last == nil || !last.early || !maps.Equal(last.of, s.starts()) {
+			found, err := f.scanForLosses(ctx, s, checked)
+			found.early = err == nil && len(found.waiting)+len(found.forgotten)+len(found.unreadable) == 0
+			if f.search.found.Store(&found); !found.early {
+				return err
+			}
+		}
+		if s.repairing() { // the scan may have left such a lease to its writer, which may yet be the only one that knows of it
+			return nil
 		}
 	case s.restarted(checked) == 0 || !s.repaired(): // or else a rolling restart needs no scan
 		return nil
@@ -153,13 +163,18 @@ func (f *Fleet) searchHeads(ctx context.Context, s survey) error {
 }
 
 // scanForLosses also has each forgotten tenant opened, since nothing else would repair its lease.
-func (f *Fleet) scanForLosses(ctx context.Context, s survey) (found losses, _ error) {
+func (f *Fleet) scanForLosses(ctx context.Context, s survey, checked starts) (found losses, _ error) {
 	r, err := s.findMembers(ctx, f.search.enrolled)
 	if err != nil {
 		return found, err
 	}
 	var open []storage.Entry
-	found.unreadable, err = eachLease(ctx, f.Storage, func(e storage.Entry) {
+	now := s.starts()
+	// A writer that has run since the check still has its replicas, and speaks for those leases itself.
+	doubted := func(writer string) bool {
+		return !s.serves(writer) || now[writer] != checked[writer] || now[writer] <= removedStart
+	}
+	found.unreadable, err = eachLease(ctx, f.Storage, doubted, func(e storage.Entry) {
 		if r.hasLostTwo(e.Head) {
 			found.waiting = append(found.waiting, e.Name)
 		} else if len(e.Head.Members) > 1 {
@@ -195,7 +210,7 @@ func (f *Fleet) scanForLosses(ctx context.Context, s survey) (found losses, _ er
 	for worker, tenants := range reopen {
 		_, _ = f.search.ask(ctx, askWait, worker, question{Reopen: tenants}) // the next scan asks again
 	}
-	found.of = s.starts()
+	found.of = now
 	return found, nil
 }
 
@@ -217,6 +232,6 @@ func (l losses) judge(f *findings) {
 			"The heads of these tenants can't be read, so they can't be opened, and nothing says which workers have their commits: %s.", names(l.unreadable))
 	}
 	if l.searching && len(l.waiting)+len(l.forgotten) == 0 {
-		f.risk("Wait. It looks at every open tenant once, and on S3 at every tenant.", "Workers have restarted or been removed, and the search for tenants that they have lost hasn't finished.")
+		f.risk("Wait. It looks at their open tenants once. On S3, it looks at every tenant while `paddock_lease_lists_incomplete` is 1 or an upgrade is unfinished.", "Workers have restarted or been removed, and the search for tenants that they have lost hasn't finished.")
 	}
 }

@@ -97,8 +97,9 @@ func (r memberFacts) forgotten(head lease.Head) bool {
 }
 
 // eachLease visits the tenants whose heads have members, and returns those whose heads can't be read. If it fails, it may have visited some.
-func eachLease(ctx context.Context, s storage.Storage, visit func(storage.Entry)) (unreadable []string, _ error) {
-	leases, err := s.Leases(ctx)
+// It may leave out those whose writers aren't chosen, unless that is nil.
+func eachLease(ctx context.Context, s storage.Storage, writers func(string) bool, visit func(storage.Entry)) (unreadable []string, _ error) {
+	leases, err := s.Leases(ctx, writers)
 	for _, e := range leases {
 		if e.Unreadable {
 			unreadable = append(unreadable, e.Name)

@@ -62,7 +62,7 @@ func (f *Fleet) checkRemoval(ctx context.Context, name string, options api.Remov
 		return nil
 	}
 	var named []storage.Entry
-	unreadable, err := eachLease(ctx, f.Storage, func(e storage.Entry) {
+	unreadable, err := eachLease(ctx, f.Storage, nil, func(e storage.Entry) {
 		if e.Head.Rank(name) >= 0 {
 			named = append(named, e)
 		}

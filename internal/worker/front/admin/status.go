@@ -106,7 +106,7 @@ func (s *survey) findStranded(ctx context.Context, heads storage.Storage) {
 		defer cancel()
 	}
 	s.stranded = repairs{}
-	unreadable, err := eachLease(ctx, heads, func(e storage.Entry) {
+	unreadable, err := eachLease(ctx, heads, s.out, func(e storage.Entry) {
 		if len(e.Head.Members) > 1 && !slices.ContainsFunc(e.Head.Members, func(m lease.Member) bool { return !s.out(m.Node) }) {
 			s.stranded.add(e.Name, nodesOf(e.Head.Members), true)
 		}
