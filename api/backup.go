@@ -14,6 +14,9 @@ type Stored struct {
 	Files []StoredFile `json:"files,omitempty"` // left out of a list
 	// Unsure says that a store which is down may have more files.
 	Unsure bool `json:"unsure,omitempty"`
+	// A list that was asked for tags has one for each head, if storage gives any. It changes whenever the head does. Unread says that only it is known.
+	Tag    uint64 `json:"tag,omitempty,string"`
+	Unread bool   `json:"unread,omitempty"`
 	// These are only set for a deleted tenant that is kept for its tags or for a legal hold.
 	DeletedAt time.Time `json:"deleted_at,omitzero"`
 	OnlyTags  bool      `json:"only_tags,omitempty"`
@@ -29,6 +32,33 @@ type StoredFile struct {
 // A StoredList is a page of names, in order, with those of deleted tenants among them. The page after the last is empty.
 type StoredList struct {
 	Names []Stored `json:"names"`
+}
+
+// MaxStoredNames is the most names in a [StoredNames].
+const MaxStoredNames = 256
+
+// A StoredNames asks for a [StoredList] of some tenants, or of those among some records of deleted tenants that are kept.
+type StoredNames struct {
+	Names []string `json:"names"`
+}
+
+// A StoredChanges says what may differ from a snapshot.
+type StoredChanges struct {
+	// Complete says that Tenants has, in order, every one that is open or whose head has changed.
+	Complete bool     `json:"complete"`
+	Tenants  []string `json:"tenants,omitempty"`
+	// AllDeleted says that of the deleted tenants, only those with these records can have come to be kept.
+	AllDeleted bool     `json:"all_deleted"`
+	Deleted    []string `json:"deleted,omitempty"`
+	// Cursor is for the snapshot that is made from now on.
+	Cursor []byte `json:"cursor,omitempty"`
+}
+
+// A BackupCursor tells the cluster that a place has a whole snapshot, which was begun with that cursor.
+type BackupCursor struct {
+	Place    uint64 `json:"place,string"`
+	Snapshot string `json:"snapshot"`
+	Cursor   []byte `json:"cursor"`
 }
 
 // A StoredCluster is what a cluster keeps beside its tenants and templates.

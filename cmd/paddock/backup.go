@@ -85,6 +85,9 @@ func (conn *connection) backupRun() *cobra.Command {
 		Long: `Add a snapshot that has every commit acknowledged before the command began, with the tenants' history.
 It copies only what the place lacks, and wakes no tenant. It also prunes the snapshots of earlier days.
 
+A full pass looks at every tenant, and for objects that the place has lost or archived. In a place of over 10,000 objects and tenants,
+only about one run a day makes one, and the others look only at what has changed.
+
 With --follow it keeps the place within seconds of the cluster, until it is stopped, and adds a snapshot every hour.`,
 		Example: `  paddock backup run /mnt/backups
   paddock backup run s3://backups/books --every 15m
@@ -94,6 +97,7 @@ With --follow it keeps the place within seconds of the cluster, until it is stop
 	every := addLongDuration(cmd, "every", "start a snapshot this often, until stopped; the status warns if one is overdue")
 	follow := cmd.Flags().Bool("follow", false, "copy each commit within seconds, and the audit log; the status gives the lag")
 	part := cmd.Flags().String("part", "1/1", "with --follow, copy one `share` of the tenants, such as 2/8 for the second of eight")
+	full := cmd.Flags().Bool("full", false, "begin with a full pass, however recent the last was")
 	days := addKeepFlag(cmd, "from now on")
 	return conn.placeCommand(cmd, func(cmd *cobra.Command, place backup.Place, _ []string) error {
 		share, err := parseShare(*part)
@@ -110,6 +114,11 @@ With --follow it keeps the place within seconds of the cluster, until it is stop
 			return err
 		}
 		defer cluster.Close()
+		if *full {
+			if err := backup.AskForFullPass(cmd.Context(), place); err != nil {
+				return err
+			}
+		}
 		job := backupJob{conn, cmd, cluster, place, days(), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))}
 		run := func(ctx context.Context) (backup.Result, error) {
 			return backup.Run(ctx, cluster, place, *every, job.log)
@@ -151,7 +160,11 @@ func (j backupJob) once(ctx context.Context, snapshot snapshotter) error {
 	if err == nil && r.Followed {
 		err = j.conn.printLine(j.cmd, r, "Snapshot %s has %d tenants, as the continuous backup had copied them.", r.Snapshot, r.Tenants)
 	} else if err == nil {
-		err = j.conn.printLine(j.cmd, r, "Snapshot %s has %d tenants. It read %d, and copied %s in %.1f s.", r.Snapshot, r.Tenants, r.Changed, bytesText(r.CopiedBytes), r.Seconds)
+		lastFull := ""
+		if !r.LastFull.IsZero() {
+			lastFull = fmt.Sprintf(" The last full pass, which looks for lost and archived objects, was at %s.", r.LastFull.Format(time.RFC3339))
+		}
+		err = j.conn.printLine(j.cmd, r, "Snapshot %s has %d tenants. It read %d, and copied %s in %.1f s.%s", r.Snapshot, r.Tenants, r.Changed, bytesText(r.CopiedBytes), r.Seconds, lastFull)
 	}
 	return errors.Join(err, j.prune(ctx, r.Snapshot))
 }

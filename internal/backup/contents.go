@@ -6,12 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"paddock/internal/base/parallel"
 	"paddock/internal/storage/s3"
 )
 
@@ -21,7 +24,7 @@ import (
 // probedAtMost bounds the reads of objects whose class gives no cause for doubt, for as long as none of them is refused.
 var probedAtMost = 100_000
 
-const probesAtOnce = 128
+const probesAtOnce, foldersAtOnce = 128, 64
 
 // probe reads an object's first byte.
 func probe(ctx context.Context, place Place, key string) error {
@@ -53,6 +56,41 @@ func contents(ctx context.Context, place Place, log *slog.Logger) (keySet, error
 	return in.readable, err
 }
 
+// listedAlone is how many objects the folder of files may have, to be listed in one piece.
+var listedAlone = 2000
+
+var errMany = errors.New("the folder has many objects")
+
+// listAll is [Place.List], but lists the 256 folders of a large place's files side by side. One visit runs at a time.
+func listAll(ctx context.Context, place Place, folder string, visit func(key string, tier Tier) error) error {
+	if folder != filesFolder {
+		return place.List(ctx, folder, visit)
+	}
+	first := map[string]Tier{}
+	err := place.List(ctx, folder, func(key string, tier Tier) error {
+		if first[key] = tier; len(first) > listedAlone {
+			return errMany
+		}
+		return nil
+	})
+	if !errors.Is(err, errMany) {
+		for _, key := range slices.Sorted(maps.Keys(first)) {
+			if err == nil {
+				err = visit(key, first[key])
+			}
+		}
+		return err
+	}
+	var mu sync.Mutex
+	return parallel.Times(ctx, foldersAtOnce, 256, func(ctx context.Context, i int) error {
+		return place.List(ctx, fmt.Sprintf("%s/%02x", folder, i), func(key string, tier Tier) error {
+			mu.Lock()
+			defer mu.Unlock()
+			return visit(key, tier)
+		})
+	})
+}
+
 // An inventory is the result of one listing of a place's data.
 type inventory struct {
 	online int // objects that were listed as such
@@ -77,7 +115,7 @@ func takeInventory(ctx context.Context, place Place, sampleSize int) (*inventory
 	var sample []string
 	var err error
 	for _, folder := range dataFolders {
-		err = cmp.Or(err, place.List(ctx, folder, func(key string, tier Tier) error {
+		err = cmp.Or(err, listAll(ctx, place, folder, func(key string, tier Tier) error {
 			switch {
 			case tier == s3.Archived:
 				return in.note(key, tier, fmt.Errorf("%s: %w", key, errArchived))

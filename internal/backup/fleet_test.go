@@ -118,7 +118,7 @@ func (f *fleet) listChanged(req *http.Request) (api.StoredList, error) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	list, err := f.admin.ListStored(req.Context(), req.FormValue("of") == "templates", req.FormValue("after"), 0)
+	list, err := f.admin.ListStored(req.Context(), req.FormValue("of") == "templates", req.FormValue("after"), 0, false)
 	list.Names = slices.DeleteFunc(list.Names, func(s api.Stored) bool {
 		at, _ := f.changed.Load(s.Name)
 		return at.(time.Time).Before(since)

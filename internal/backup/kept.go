@@ -27,17 +27,21 @@ import (
 
 // copyKept gives a snapshot the deleted tenants that the cluster keeps for their tags or for a legal hold. Their rows go
 // by the names of their records. It builds on the snapshot's present index of them.
-func (c *copier) copyKept(ctx context.Context, s *Snapshot) error {
+func (c *copier) copyKept(ctx context.Context, s *Snapshot, of scope) error {
 	if !level.Has(level.Fourth) {
 		return nil
 	}
 	base := slices.DeleteFunc(slices.Clone(s.Kept), func(p part) bool { return c.lost(p.key()) })
+	listing, err := c.keptNames(ctx, of, base)
+	if err != nil {
+		return err
+	}
 	next, stop := iter.Pull2(base.entries(ctx, c.place))
 	defer stop()
 	earlier, p := cursor{next: next}, newPass(c, s, base)
 	s.Kept, s.Unkept = nil, nil
 	var open []row
-	for page, err := range c.cluster.names(ctx, "kept", moment{}) {
+	for page, err := range listing {
 		var rows []row
 		if err == nil && len(page) > 0 {
 			rows, err = p.updateKept(ctx, page, &earlier)
@@ -51,7 +55,7 @@ func (c *copier) copyKept(ctx context.Context, s *Snapshot) error {
 			return err
 		}
 	}
-	err := p.addPart(ctx, open, &s.Kept)
+	err = p.addPart(ctx, open, &s.Kept)
 	if s.Format = format; len(s.Kept) > 0 {
 		s.Format = keptFormat
 	}
@@ -69,7 +73,7 @@ func copyKeptBeside(ctx context.Context, cluster *Cluster, place Place, s *Snaps
 	if c.takeTemplates(ctx, s.Templates, s.verified()) != nil { // whoever judges the snapshot finds that
 		return ctx.Err()
 	}
-	err = c.copyKept(ctx, s)
+	err = c.copyKept(ctx, s, scope{})
 	s.Templates = c.templates.all()
 	return err
 }

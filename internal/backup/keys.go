@@ -16,6 +16,7 @@ const (
 	auditFolder     = "audit"
 	daysKey         = "keep-days"
 	placeIDKey      = "place"
+	fullPassKey     = "full-pass"
 	progressKey     = "progress"
 
 	idLayout  = "20060102T150405.000Z"

@@ -130,7 +130,7 @@ func TestTenantsThatWaitHoldUpNoOtherInAPass(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		switch {
 		case req.FormValue("of") == "tenants": // all open, and on one page
-			list, _ := r.admin.ListStored(req.Context(), false, req.FormValue("after"), 0)
+			list, _ := r.admin.ListStored(req.Context(), false, req.FormValue("after"), 0, false)
 			for i, stored := range list.Names {
 				e, _ := newEntry(row{Head: stored.Head})
 				e.head.Members = []lease.Member{{Node: "w"}}

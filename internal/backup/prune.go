@@ -106,7 +106,12 @@ var (
 	errNotWhole = errors.New("nothing is pruned while the latest snapshot isn't whole, so run a backup first")
 )
 
-func prune(ctx context.Context, place Place, all []dated, days int) (Pruned, error) {
+func prune(ctx context.Context, place Place, all []dated, days int) (_ Pruned, failure error) {
+	defer func() {
+		if errors.Is(failure, errNotWhole) { // only a full pass would find that
+			failure = errors.Join(failure, AskForFullPass(ctx, place))
+		}
+	}()
 	keep := kept(all, days)
 	found, err := surveyPlace(ctx, place)
 	if err := cmp.Or(err, checkFence(ctx, place)); err != nil {
@@ -198,7 +203,7 @@ type pruning struct {
 func (p *pruning) sweep(ctx context.Context, folder string, goes func(key string) bool) error {
 	var group errgroup.Group
 	group.SetLimit(namesAtOnce)
-	err := p.place.List(ctx, folder, func(key string, _ Tier) error {
+	err := listAll(ctx, p.place, folder, func(key string, _ Tier) error {
 		if goes(key) {
 			if p.Deleted++; folder == snapshotsFolder {
 				p.Snapshots = append(p.Snapshots, path.Base(key))

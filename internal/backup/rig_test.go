@@ -160,12 +160,23 @@ func (r *rig) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	switch path := strings.Split(strings.TrimPrefix(req.URL.Path, "/v1/backup/"), "/"); {
 	case path[0] == "follow" && path[1] != "cluster":
 		answer, err = r.follow.Load().(func(*http.Request, []string) (any, error))(req, path[1:])
+	case path[0] == "changes":
+		place, _ := strconv.ParseUint(req.FormValue("place"), 10, 64)
+		answer, err = r.admin.StoredChanges(req.Context(), place, req.FormValue("snapshot"))
+	case path[0] == "heads":
+		answer, err = withBody(req, func(ctx context.Context, ask api.StoredNames) (api.StoredList, error) {
+			list, err := r.admin.StoredHeads(ctx, ask)
+			list.Names = slices.DeleteFunc(list.Names, func(s api.Stored) bool { return s.Name == r.unlisted.Load() })
+			return list, err
+		})
+	case path[0] == "cursor":
+		answer, err = withBody(req, r.admin.SaveCursor)
 	case path[0] != "names":
 	case req.FormValue("of") == "kept":
 		answer, err = r.admin.ListKept(req.Context(), req.FormValue("after"))
 	case len(path) == 1:
 		var list api.StoredList
-		list, err = r.admin.ListStored(req.Context(), req.FormValue("of") == "templates", req.FormValue("after"), 0)
+		list, err = r.admin.ListStored(req.Context(), req.FormValue("of") == "templates", req.FormValue("after"), 0, req.FormValue("tags") == "true")
 		list.Names = slices.DeleteFunc(list.Names, func(s api.Stored) bool { return s.Name == r.unlisted.Load() })
 		answer = api.StoredList{Names: list.Names[:min(len(list.Names), 3)]}
 	case len(path) == 2:
@@ -193,6 +204,14 @@ func (r *rig) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		return
 	}
 	_ = json.NewEncoder(w).Encode(answer)
+}
+
+func withBody[In, Out any](req *http.Request, call func(context.Context, In) (Out, error)) (any, error) {
+	var in In
+	if err := json.NewDecoder(req.Body).Decode(&in); err != nil {
+		return nil, err
+	}
+	return call(req.Context(), in)
 }
 
 // commit writes so many bytes at a page of the tenant, and makes a checkpoint. If expire is set, its history ends there.

@@ -52,6 +52,8 @@ type Snapshot struct {
 	Owed []debt `json:"owed,omitempty"`
 	// Gaps is only in the progress of a pass. It names tenants that have lost history, which no later pass would find again.
 	Gaps []string `json:"gaps,omitempty"`
+	// OnlyChanged is only in the progress of a pass too. It says that the pass wasn't a full one, and that no two of its parts overlap.
+	OnlyChanged bool `json:"only_changed,omitempty"`
 	// Verified says that the entries of its indexes which are checked have passed [auditor.judge]. Up to release 0.4.0 they had passed less.
 	Verified bool `json:"verified,omitempty"`
 	// Aside names its tenants if it has only copies that were set aside, and not the whole cluster. Time is then when that was.
@@ -141,6 +143,8 @@ type row struct {
 	Files []file `json:"files,omitempty"`
 	// Checked says that it was found whole, but for any history that is lost for good.
 	Checked bool `json:"checked,omitempty"`
+	// Tag, if set, is that of a cold head in storage which had this content. See [api.Stored].
+	Tag uint64 `json:"tag,omitempty"`
 	// Log has the committed records after the head's checkpoint, with their receipts. Only a follower copies any.
 	Log [][]byte `json:"log,omitempty"`
 	// These are as in [api.Stored].

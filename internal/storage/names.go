@@ -1,6 +1,10 @@
 package storage
 
-import "strings"
+import (
+	"strings"
+
+	"paddock/internal/base/lease"
+)
 
 // These are all the names that belong to Paddock, which start with a dot. Storage keeps them for ever, so none may change,
 // be used for anything else, or start with another. The package that is named owns the head's content.
@@ -31,6 +35,8 @@ const (
 	JanitorName = ".janitor"
 	// ChangesName has the register of the feed of all tenants, with its entries in the files beneath (feed/notices).
 	ChangesName = ".changes"
+	// BackupPrefix, with the id of a backup's place, has the cursor of its latest snapshot (front/admin).
+	BackupPrefix = ".backup."
 	// RestorePrefix starts the name of the progress of one share of a cluster's restore (worker/restore).
 	RestorePrefix = ".restore."
 
@@ -47,3 +53,13 @@ const (
 
 // IsTemplate says whether a head's name is a template's.
 func IsTemplate(name string) bool { return strings.HasPrefix(name, TemplatePrefix) }
+
+// Tracked says whether a name is a tenant's, or that of a deleted one's record. [Heads.Changes] tells of those.
+func Tracked(name string) bool {
+	rest, isRecord := strings.CutPrefix(name, DeletedPrefix)
+	if !isRecord {
+		return lease.ValidName(name)
+	}
+	tenant, born, _ := strings.Cut(rest, ".")
+	return lease.ValidName(tenant) && lease.ValidName(born)
+}

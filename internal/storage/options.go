@@ -34,7 +34,7 @@ type Query struct {
 	Prefix string // if it is empty, Paddock's own names are left out
 	After  string
 	Limit  int
-	// Names, unless it is nil, takes the place of those three. They are in order, and the page has all that have heads.
+	// Names, unless it is nil, takes the place of those three. They are in order, and the page has all that have heads, none of them unread.
 	Names []string
 
 	// KeepUnreadable lists a head that is damaged or refused as [Entry.Unreadable]. Otherwise it fails the listing.

@@ -64,7 +64,7 @@ type Cursor []byte
 
 // Changes is the result of [Heads.Changes].
 type Changes struct {
-	// Complete says that Names has, in order, every tenant that was open when the call began, or whose head changed
+	// Complete says that Names has, in order, every tenant that was open when the call began, and each name whose head changed
 	// between the cursor and then. It may have any others.
 	Complete bool
 	Names    []string
@@ -121,7 +121,7 @@ type Heads interface {
 	// any [Entry.Unreadable] that may. It has every lease that lasts through the call, but may leave out those whose writers
 	// aren't chosen, unless that is nil. Its cost doesn't depend on how many are cold. With an error it may still return some.
 	Leases(ctx context.Context, writers func(worker string) bool) ([]Entry, error)
-	// Changes returns the tenants whose heads have changed since an earlier call, or that are open, if storage can tell.
+	// Changes returns the [Tracked] names whose heads have changed since an earlier call, or that are open, if storage can tell.
 	// Its cost depends only on how many those are.
 	Changes(ctx context.Context, since Cursor) (Changes, error)
 }

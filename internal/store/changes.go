@@ -77,17 +77,19 @@ func (c *Client) Changes(ctx context.Context, since storage.Cursor) (changes sto
 	for _, e := range open {
 		names = append(names, e.Name)
 	}
-	for q, more := (storage.Query{Limit: pageRows - 1}), true; more; more = q.After != "" {
-		listing, cancel := context.WithTimeout(ctx, timing.Hold)
-		q.ChangedWithin = elapsed + time.Since(began)*17/16 + timing.Hold
-		page, err := c.List(listing, q)
-		if cancel(); err != nil { // the stores may have forgotten by now
-			return changes, ctx.Err()
+	for _, prefix := range []string{storage.DeletedPrefix, ""} {
+		for q, more := (storage.Query{Prefix: prefix, Limit: pageRows - 1}), true; more; more = q.After != "" {
+			listing, cancel := context.WithTimeout(ctx, timing.Hold)
+			q.ChangedWithin = elapsed + time.Since(began)*17/16 + timing.Hold
+			page, err := c.List(listing, q)
+			if cancel(); err != nil { // the stores may have forgotten by now
+				return changes, ctx.Err()
+			}
+			for _, e := range page.Entries {
+				names = append(names, e.Name)
+			}
+			q.After = page.Next
 		}
-		for _, e := range page.Entries {
-			names = append(names, e.Name)
-		}
-		q.After = page.Next
 	}
 	if known, err = c.refresh(ctx); err == nil && uint64(known.head.Lease) == now.Map {
 		slices.Sort(names)

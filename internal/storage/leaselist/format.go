@@ -9,7 +9,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
 	"paddock/internal/storage"
 )
@@ -143,7 +142,7 @@ func appendNames(b []byte, names []string) []byte {
 
 func readNames(r *wire.Reader) (names []string) {
 	for range r.Len() {
-		if names = append(names, r.Text()); !lease.ValidName(names[len(names)-1]) {
+		if names = append(names, r.Text()); !storage.Tracked(names[len(names)-1]) {
 			r.Fail(wire.ErrMalformed)
 			return nil
 		}

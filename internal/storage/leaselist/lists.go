@@ -12,6 +12,7 @@ import (
 
 	"paddock/internal/base/lease"
 	"paddock/internal/base/pulse"
+	"paddock/internal/storage"
 )
 
 const (
@@ -83,7 +84,7 @@ func (ls *Lists) of(worker string) *list {
 
 // Expect begins to list a name whose head this worker is likely to write. Unless that is urgent, it waits for company.
 func (ls *Lists) Expect(name string, urgent bool) {
-	if lease.ValidName(name) {
+	if storage.Tracked(name) {
 		ls.own.expect(urgent, name)
 	}
 }
@@ -91,7 +92,7 @@ func (ls *Lists) Expect(name string, urgent bool) {
 // Admit returns once a head may be written. The caller begins that at once, gives it at most [WriteLimit], and then calls done.
 func (ls *Lists) Admit(ctx context.Context, name string, head lease.Head) (done func(Outcome), _ error) {
 	switch {
-	case !lease.ValidName(name):
+	case !storage.Tracked(name):
 		return func(Outcome) {}, nil
 	case head.Cold():
 		return ls.own.admit(ctx, name, false)

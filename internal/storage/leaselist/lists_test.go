@@ -215,6 +215,25 @@ func TestChangesAreInDoubtOnceAListHasGoneBackOrLostItsPast(t *testing.T) {
 	}
 }
 
+func TestANameThatOpensWhileItsListIsTidiedStays(t *testing.T) {
+	inWorld(t, func(w *world) {
+		p := w.start("w1")
+		p.stop()
+		for delay := time.Duration(0); delay < 400*time.Millisecond; delay += 5 * time.Millisecond {
+			w.must(p.publish("t", false))
+			for i := range 200 { // whose heads take a while to read
+				p.Expect(fmt.Sprint("other-", i), true)
+			}
+			time.Sleep(time.Second)
+			var closing sync.WaitGroup
+			closing.Go(func() { w.must(p.Close(w.Context())) })
+			time.Sleep(delay)
+			w.must(p.publish("t", true))
+			closing.Wait()
+		}
+	})
+}
+
 func TestWhatListsCost(t *testing.T) {
 	inWorld(t, func(w *world) {
 		first, p := w.start("w0"), w.start("w1")

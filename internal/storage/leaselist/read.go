@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 
+	"paddock/internal/base/lease"
 	"paddock/internal/base/parallel"
 	"paddock/internal/base/wire"
 	"paddock/internal/storage"
@@ -97,7 +98,7 @@ func (ls *Lists) Leases(ctx context.Context, writers func(worker string) bool) (
 		for _, l := range all {
 			r.unread = append(r.unread, l.names...)
 		}
-		names = slices.Values(distinct(r.unread))
+		names = slices.Values(slices.DeleteFunc(distinct(r.unread), func(name string) bool { return !lease.ValidName(name) }))
 	}
 	err := ls.eachHead(ctx, names, func(e storage.Entry) {
 		if e.Unreadable || e.Head.Exists() && !e.Head.Cold() {

@@ -112,7 +112,7 @@ func (s *Storage) Changes(ctx context.Context, since storage.Cursor) (changes st
 	id, then := r.Fixed(), r.Uint()
 	changes.Next, changes.Complete = wire.Uint(wire.Fixed(nil, s.id), s.taken), id == s.id
 	for name, at := range s.changed {
-		if changes.Complete && lease.ValidName(name) && (at > then || !s.states[name].Head.Cold()) {
+		if changes.Complete && storage.Tracked(name) && (at > then || !s.states[name].Head.Cold()) {
 			changes.Names = append(changes.Names, name)
 		}
 	}

@@ -194,7 +194,7 @@ const shortenAfter = 2 * time.Second
 // List implements [storage.Storage].
 func (s *Storage) List(ctx context.Context, q storage.Query) (page storage.Page, _ error) {
 	if q.Names != nil {
-		entries, err := s.entries(ctx, q, q.Names, nil)
+		entries, err := s.entries(ctx, q, q.Names, nil, 4*readsAtOnce)
 		return storage.Page{Entries: entries}, err
 	}
 	tags := map[string]uint64{}
@@ -204,7 +204,7 @@ func (s *Storage) List(ctx context.Context, q storage.Query) (page storage.Page,
 	}
 	began := time.Now()
 	for some := range slices.Chunk(names, 4*readsAtOnce) {
-		entries, err := s.entries(ctx, q, some, tags)
+		entries, err := s.entries(ctx, q, some, tags, readsAtOnce)
 		if err != nil {
 			return storage.Page{}, err
 		}
@@ -220,9 +220,9 @@ func (s *Storage) List(ctx context.Context, q storage.Query) (page storage.Page,
 }
 
 // entries returns those of the names that have heads. It reads none whose tag in the bucket's listing is known.
-func (s *Storage) entries(ctx context.Context, q storage.Query, names []string, tags map[string]uint64) ([]storage.Entry, error) {
+func (s *Storage) entries(ctx context.Context, q storage.Query, names []string, tags map[string]uint64, atOnce int) ([]storage.Entry, error) {
 	entries := make([]storage.Entry, len(names))
-	err := parallel.Times(ctx, readsAtOnce, len(names), func(ctx context.Context, i int) error {
+	err := parallel.Times(ctx, atOnce, len(names), func(ctx context.Context, i int) error {
 		if tag := tags[names[i]]; tag != 0 && (q.AllKnown || tag == q.Known[names[i]]) {
 			entries[i] = storage.Entry{Name: names[i], Tag: tag, Known: true}
 			return nil

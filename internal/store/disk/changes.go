@@ -14,7 +14,7 @@ import (
 // changesKept is the least number of changes that a store remembers, once it has had them. It may have twice as many.
 const changesKept = 1 << 17
 
-// changes are the latest tenants and templates whose heads have changed in this process, the oldest first.
+// changes are the latest tenants, templates and records of deleted tenants whose heads have changed in this process, the oldest first.
 type changes struct {
 	mu     sync.Mutex
 	began  time.Time
@@ -30,7 +30,7 @@ type change struct {
 // NoteChange remembers that a head has been published.
 func (d *Disk) NoteChange(name string) {
 	c := &d.changes
-	if strings.HasPrefix(name, ".") && !storage.IsTemplate(name) {
+	if strings.HasPrefix(name, ".") && !storage.IsTemplate(name) && !storage.Tracked(name) {
 		return
 	}
 	c.mu.Lock()

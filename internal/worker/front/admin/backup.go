@@ -33,12 +33,17 @@ func checkStored(name string) error {
 }
 
 // ListStored returns a page of the tenants' settled heads, or of the templates', tombstones included. A name whose head can't be read has none.
-// For within, see [storage.Query.ChangedWithin].
-func (t *Tenants) ListStored(ctx context.Context, templates bool, after string, within time.Duration) (api.StoredList, error) {
-	q := storage.Query{After: after, Limit: maxPage, KeepUnreadable: true, ChangedWithin: within}
+// For within, see [storage.Query.ChangedWithin]. With tags, storage may leave heads unread.
+func (t *Tenants) ListStored(ctx context.Context, templates bool, after string, within time.Duration, tags bool) (api.StoredList, error) {
+	q := storage.Query{After: after, Limit: maxPage - 1, ChangedWithin: within, AllKnown: tags} // one call to S3 then shows that there are more
 	if templates {
 		q.Prefix = provision.TemplatePrefix
 	}
+	return t.listStored(ctx, q)
+}
+
+func (t *Tenants) listStored(ctx context.Context, q storage.Query) (api.StoredList, error) {
+	q.KeepUnreadable = true
 	entries, err := read(ctx, func(ctx context.Context) ([]storage.Entry, error) {
 		for page, err := range storage.Pages(ctx, t.Storage, q) {
 			if err != nil || len(page.Entries) > 0 {
@@ -49,8 +54,8 @@ func (t *Tenants) ListStored(ctx context.Context, templates bool, after string, 
 	})
 	list := api.StoredList{Names: []api.Stored{}}
 	for _, e := range entries {
-		stored := api.Stored{Name: e.Name}
-		if !e.Unreadable {
+		stored := api.Stored{Name: e.Name, Tag: e.Tag, Unread: e.Known}
+		if !e.Unreadable && !e.Known {
 			stored.Head = e.Head.Append(nil)
 		}
 		list.Names = append(list.Names, stored)
@@ -94,18 +99,24 @@ func (t *Tenants) ListKept(ctx context.Context, after string) (api.StoredList, e
 		return list, err
 	}
 	for more := true; more && len(list.Names) == 0; more = after != "" {
-		page, err := t.existing(ctx, storage.Query{Prefix: deleted.Prefix, After: after, Limit: maxPage}, func(lease.Head) bool { return true })
-		for _, e := range page.Entries {
-			k, unread := deleted.Read(e.Name, e.Head)
-			if err = cmp.Or(err, unread); unread == nil && t.outlastsRetention(k) {
-				list.Names = append(list.Names, api.Stored{Name: e.Name, Head: headToCopy(k).Append(nil)})
-			}
-		}
-		if after = page.Next; err != nil {
+		var err error
+		if list, after, err = t.listKept(ctx, storage.Query{Prefix: deleted.Prefix, After: after, Limit: maxPage}); err != nil {
 			return list, err
 		}
 	}
 	return list, nil
+}
+
+func (t *Tenants) listKept(ctx context.Context, q storage.Query) (list api.StoredList, next string, _ error) {
+	list.Names = []api.Stored{}
+	page, err := t.existing(ctx, q, func(lease.Head) bool { return true })
+	for _, e := range page.Entries {
+		k, unread := deleted.Read(e.Name, e.Head)
+		if err = cmp.Or(err, unread); unread == nil && t.outlastsRetention(k) {
+			list.Names = append(list.Names, api.Stored{Name: e.Name, Head: headToCopy(k).Append(nil)})
+		}
+	}
+	return list, page.Next, err
 }
 
 func (t *Tenants) outlastsRetention(k deleted.Tenant) bool {

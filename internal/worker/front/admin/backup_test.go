@@ -49,7 +49,7 @@ func TestAStuckTakeoverHidesNoOtherTenantFromABackup(t *testing.T) {
 		_, _ = heads.Claim(t.Context(), "a", 2) // memory never fails
 		heads.stray = head
 		heads.stray.Seq++
-		list, err := (&Tenants{Storage: heads, Provisioner: provision.New(heads, nil, "", nil)}).ListStored(t.Context(), false, "", 0)
+		list, err := (&Tenants{Storage: heads, Provisioner: provision.New(heads, nil, "", nil)}).ListStored(t.Context(), false, "", 0, false)
 		if err != nil || len(list.Names) != 2 || list.Names[0].Head != nil || list.Names[1].Head == nil {
 			t.Errorf("the listing is %+v, %v", list, err)
 		}

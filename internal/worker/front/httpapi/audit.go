@@ -26,7 +26,7 @@ const auditWait = 9 * time.Second
 // once, by its calls about the cluster, and not for each name.
 func audited(r *http.Request) bool {
 	if strings.Contains(r.Pattern, " /v1/backup/") {
-		return r.PathValue("stored") == "" && r.URL.Query().Get("after") == "" && r.Pattern != restoreProgressRoute && !strings.Contains(r.Pattern, followPath)
+		return r.PathValue("stored") == "" && r.URL.Query().Get("after") == "" && r.Pattern != restoreProgressRoute && r.Pattern != storedHeadsRoute && r.Pattern != cursorRoute && !strings.Contains(r.Pattern, followPath)
 	}
 	if readsRows(r) { // likewise, by its start
 		_, resumes := commits.ParsePosition(cursorOf(r, "after"))

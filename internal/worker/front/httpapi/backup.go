@@ -9,9 +9,17 @@ import (
 	"paddock/api"
 )
 
+const (
+	storedHeadsRoute = "POST /v1/backup/heads"
+	cursorRoute      = "PUT /v1/backup/cursor"
+)
+
 func (s *Server) backupRoutes() {
 	s.admin("GET /v1/backup/cluster", whole(http.StatusOK, s.Tenants.Stored))
-	s.admin("GET /v1/backup/names", s.listStored, "of", "after")
+	s.admin("GET /v1/backup/names", s.listStored, "of", "after", "tags")
+	s.admin("GET /v1/backup/changes", s.storedChanges, "place", "snapshot")
+	s.adminReading(storedHeadsRoute, withBody(http.StatusOK, unnamed(s.Tenants.StoredHeads)))
+	s.adminReading(cursorRoute, withBody(http.StatusOK, unnamed(s.Tenants.SaveCursor)))
 	s.admin("GET /v1/backup/names/{stored}", named(s.Tenants.Capture))
 	s.admin("GET /v1/backup/names/{stored}/ready", named(s.Tenants.AwaitWriter))
 	s.admin("GET /v1/backup/names/{stored}/files/{file}", s.readStored, "size")
@@ -35,8 +43,17 @@ func (s *Server) listStoredWithin(w *exchange, r *http.Request, within time.Dura
 	if of != "" && of != "tenants" && of != "templates" {
 		return api.Errorf(api.BadRequest, "of must be tenants, templates or kept")
 	}
-	list, err := s.Tenants.ListStored(r.Context(), of == "templates", r.FormValue("after"), within)
+	list, err := s.Tenants.ListStored(r.Context(), of == "templates", r.FormValue("after"), within, r.FormValue("tags") == "true")
 	return w.reply(http.StatusOK, list, err)
+}
+
+func (s *Server) storedChanges(w *exchange, r *http.Request) error {
+	place, err := strconv.ParseUint(r.FormValue("place"), 10, 64)
+	if err != nil {
+		return api.Errorf(api.BadRequest, "place must be the number of a backup's place")
+	}
+	changes, err := s.Tenants.StoredChanges(r.Context(), place, r.FormValue("snapshot"))
+	return w.reply(http.StatusOK, changes, err)
 }
 
 func (s *Server) readStored(w *exchange, r *http.Request) error {

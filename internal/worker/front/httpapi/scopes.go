@@ -26,7 +26,7 @@ var scopes = map[api.Scope][]string{
 	},
 	api.ScopeDelete:  {"DELETE /v1/tenants/{name}", "DELETE /v1/tenants/{name}/tags/{tag}", "DELETE /v1/groups/{name}/tags/{tag}"},
 	api.ScopeMigrate: {"/v1/migrations*", "PUT /v1/groups/{name}"},
-	api.ScopeBackup:  {"GET /v1/backup/*", "PUT /v1/backup/latest", "PUT /v1/backup/follow/*"},
+	api.ScopeBackup:  {"GET /v1/backup/*", "PUT /v1/backup/latest", storedHeadsRoute, cursorRoute, "PUT /v1/backup/follow/*"},
 	api.ScopeNodes:   {"/v1/nodes/{node}/drain*"},
 	api.ScopeQuery:   {queryRoute},
 	api.ScopeFix:     {fixRoute},
