@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -57,12 +58,14 @@ func TestAHeadThatCantBeReadStopsNeitherTheFeedNorTheCareOfWorkers(t *testing.T)
 	devtest.Long(t)
 	t.Parallel()
 	s, refusing := siteThatCanRefuse(t, 4)
-	s.create("bolt", "")
+	s.sql(s.create("bolt", ""), "CREATE TABLE t(x)").gives("")
+	writer := s.Node(s.show("bolt").Writer) // whose list of leases keeps it for a while
+	s.admin("POST /v1/tenants/bolt/sleep", "").is(http.StatusOK)
 	refusing.Store(true)
 	s.create("cold", "")
 	s.soon("the feed has the other tenant", func() bool { return strings.Contains(string(s.admin("GET /v1/changes", "").body), `"cold"`) })
 
-	workers := s.Role("worker")
+	workers := slices.Insert(slices.DeleteFunc(s.Role("worker"), func(w *devcluster.Node) bool { return w == writer }), 1, writer)
 	for _, worker := range workers[1:3] {
 		worker.Kill()
 	}

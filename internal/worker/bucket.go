@@ -17,13 +17,13 @@ import (
 const listsWait = 3 * time.Second
 
 // openBucket keeps the lists at any level, so that they are in order by the time that they are trusted.
-func (w *worker) openBucket(ctx context.Context) (*s3.Storage, error) {
+func (w *worker) openBucket(ctx context.Context, metrics *leaselist.Metrics) (*s3.Storage, error) {
 	bucket, err := s3.Open(ctx, w.Storage)
 	if err != nil {
 		return nil, err
 	}
 	w.lists = bucket.KeepLists(leaselist.Config{
-		Worker: w.Node.Name, Uptime: clock.Uptime, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
+		Worker: w.Node.Name, Uptime: clock.Uptime, Metrics: metrics, Logger: w.Node.Logger,
 		Era: func() (string, bool) { return fmt.Sprint(w.records.Current().Rewound), level.Has(level.Fourth) },
 	})
 	w.closers = append(w.closers, func() error {

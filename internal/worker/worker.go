@@ -150,8 +150,8 @@ func (w *worker) join(ctx context.Context) (err error) {
 		storage.Bindable
 		isolation.Uploader
 	}
-	if w.Storage != "" {
-		shared, err = w.openBucket(ctx)
+	if metrics := leaselist.NewMetrics(w.Node.Metrics); w.Storage != "" { // every worker shows the same ones
+		shared, err = w.openBucket(ctx, metrics)
 	} else {
 		w.stores, err = store.NewClient(w.node.Peers(), w.Node.Stores)
 		shared = w.stores

@@ -43,33 +43,43 @@ type Config struct {
 	Era    func() (_ string, ok bool)
 	Uptime func() time.Duration
 
-	Metrics prometheus.Registerer
-	Logger  *slog.Logger
+	*Metrics // or nil
+	Logger   *slog.Logger
 }
 
-// Lists is one process's part in them. It is safe for concurrent use.
-type Lists struct {
-	Config
-	passes
-	bucket     Bucket
-	own        *list
-	others     sync.Map // of *list, by worker
-	writes     prometheus.Counter
-	waits      prometheus.Counter
-	incomplete prometheus.Gauge
+// Metrics are those of one process's lists.
+type Metrics struct {
+	writes, waits prometheus.Counter
+	incomplete    prometheus.Gauge
 }
 
-// New makes no call to the bucket.
-func New(bucket Bucket, cfg Config) *Lists {
-	with := promauto.With(cfg.Metrics)
-	ls := &Lists{
-		Config: cfg, bucket: bucket,
+// NewMetrics registers them, unless registry is nil.
+func NewMetrics(registry prometheus.Registerer) *Metrics {
+	with := promauto.With(registry)
+	return &Metrics{
 		writes: with.NewCounter(prometheus.CounterOpts{Name: "paddock_lease_list_writes_total", Help: "Writes to S3 of the lists of open and changed tenants."}),
 		waits:  with.NewCounter(prometheus.CounterOpts{Name: "paddock_lease_list_wait_seconds_total", Help: "How long writes of heads have waited for those."}),
 		incomplete: with.NewGauge(prometheus.GaugeOpts{
 			Name: "paddock_lease_lists_incomplete", Help: "1 on the worker that is reading every head in S3, to complete those lists. Until it has, the status and backups may be slow.",
 		}),
 	}
+}
+
+// Lists is one process's part in them. It is safe for concurrent use.
+type Lists struct {
+	Config
+	passes
+	bucket Bucket
+	own    *list
+	others sync.Map // of *list, by worker
+}
+
+// New makes no call to the bucket.
+func New(bucket Bucket, cfg Config) *Lists {
+	if cfg.Metrics == nil {
+		cfg.Metrics = NewMetrics(nil)
+	}
+	ls := &Lists{Config: cfg, bucket: bucket}
 	ls.own = newList(ls, cfg.Worker)
 	return ls
 }
