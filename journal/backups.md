@@ -45,7 +45,7 @@ logs' disk. Which of the two matters wasn't separated.
 
 ## Left open
 
-A pass lists every head. On own stores that is 17 µs a tenant, but on S3 it is a GET each, so it is work for idle tenants. The listing's own ETags would avoid it, with a change to storage's contract.
+A pass lists every head. On own stores that is 17 µs a tenant, but on S3 it is a GET each, so it is work for idle tenants. [A later change](lease-lists.md#backups) ended that.
 
 ## Admin tokens that come back
 

@@ -1,0 +1,29 @@
+# Sharing the janitor's work, and resting while idle
+
+## The problem
+
+On S3 one janitor visited 13 tenants a second, or 1.1 million a day. A group's tag calls it to every tenant, and to find those it read every head, at 224 a second.
+
+## Who does what
+
+| Option | |
+|---|---|
+| Each worker owns the names that hash to it, and lists `due/` for itself | Every worker pays for every listing: $780 a month for 300 idle ones. A share waits while its worker is slow, and has two owners or none while views differ |
+| Put the share in a reminder's key | Release 0.5.0 writes other keys, and a pass over all heads still couldn't be divided, since S3 lists by name |
+| **One worker lists names, and hands each to the worker with the least under way** | Chosen. A listing gives a thousand names, so one worker finds about 5,000 a second. Nothing is owned, so nothing moves |
+
+A visit is the same function as before. It claims the name, reads the record again, and asks one function which files are needed. So tags and legal holds don't depend on who makes it.
+For the finder to stay cheap, `Due` no longer reads heads, and the visitor removes its own reminder.
+
+Plans and visits used to take turns. Side by side, a plan may pass a name that is being visited, which then sets its next time by the old record. So a visit ends by reading the record once more.
+A plan also began again at the first name whenever a tag was added, so with daily tags and a long pass the last names would never have been reached. It now goes round from where it is.
+
+At most 512 visits run at once on S3, for Amazon's rate of writes, and 32 on stores. Each worker runs 2 to 16, fewer while its clients wait.
+
+## An idle cluster
+
+Each note of a log is two writes, since the worker's mark follows it. A worker with no replicas now notes every two minutes on S3, and at once when it gets one.
+A copy of its disk from those two minutes passes if the worker stops before that note is stored. To hold the first attach until then would have cost every wake of a quiet cluster 100 ms.
+To count any missing replica as lost after an idle note would have made a power cut at that moment need an operator. On stores nothing has changed, since their writes are free.
+
+The janitor's listings cost as much as writes, so it asks every 25 s while nothing is due. A minute would have broken the promise that a purge ends within one.
