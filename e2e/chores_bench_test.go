@@ -65,7 +65,7 @@ func BenchmarkChoresOnS3(b *testing.B) {
 		time.Sleep(70 * time.Second)
 		r.measure("five idle minutes", func() string { time.Sleep(5 * time.Minute); return "" })
 	}
-	r.each(0, *choreTenants, func(name string) error { _, err := r.client.CreateTenant(b.Context(), name); return err })
+	r.each(*choreTenants, func(name string) error { _, err := r.client.CreateTenant(b.Context(), name); return err })
 	for _, step := range steps {
 		if run := map[string]func(){"wakes": r.wakes, "restart": r.restart, "backup": r.backup, "seal": r.seal, "expiry": r.expiry}[step]; run != nil {
 			run()
@@ -105,8 +105,8 @@ func (r *bucketRig) measure(what string, do func() string) {
 	fmt.Printf("%d tenants, %d workers: %s: %.1f s. %s %v\n", *choreTenants, *choreWorkers, what, time.Since(began).Seconds(), said, r.counts)
 }
 
-func (r *bucketRig) each(from, to int, do func(name string) error) {
-	storagetest.Must(r, parallel.Times(r.Context(), 32, to-from, func(_ context.Context, i int) error { return do(choreName(from + i)) }))
+func (r *bucketRig) each(n int, do func(name string) error) {
+	storagetest.Must(r, parallel.Times(r.Context(), 32, n, func(_ context.Context, i int) error { return do(choreName(i)) }))
 }
 
 func choreName(i int) string { return fmt.Sprintf("t%08x", uint32(i)*2654435761) }
@@ -152,7 +152,7 @@ func (r *bucketRig) awaitRedundant() {
 // wakes reads 1,000 cold tenants at 100 a second, and then again.
 func (r *bucketRig) wakes() {
 	const n = 1000
-	r.each(0, n, func(name string) error { return errors.Join(r.commit(name), r.sleep(name)) })
+	r.each(n, func(name string) error { return errors.Join(r.commit(name), r.sleep(name)) })
 	r.settle()
 	for _, what := range []string{"first wakes", "second wakes"} {
 		r.measure(what, func() string {
@@ -167,14 +167,14 @@ func (r *bucketRig) wakes() {
 			slices.Sort(waits)
 			return fmt.Sprint("p50 ", waits[n/2], ", p99 ", waits[n*99/100])
 		})
-		r.each(0, n, r.sleep)
+		r.each(n, r.sleep)
 	}
 }
 
 func (r *bucketRig) restart() {
 	for _, how := range []string{"stopped", "killed"} {
 		r.settle()
-		r.each(0, 600, r.commit)
+		r.each(600, r.commit)
 		time.Sleep(5 * time.Second)
 		two := r.Role("worker")[:2]
 		r.measure("two workers are "+how+" and start", func() string {
@@ -190,7 +190,7 @@ func (r *bucketRig) restart() {
 			r.awaitRedundant()
 			return fmt.Sprintf("Redundant %.1f s after the start", time.Since(began).Seconds())
 		})
-		r.each(0, 600, r.sleep)
+		r.each(600, r.sleep)
 	}
 }
 
@@ -199,7 +199,7 @@ func (r *bucketRig) backup() {
 	r.settle()
 	r.command("backup", "run", place)
 	for range 2 {
-		r.each(0, 100, func(name string) error { return errors.Join(r.commit(name), r.sleep(name)) })
+		r.each(100, func(name string) error { return errors.Join(r.commit(name), r.sleep(name)) })
 		r.measure("a backup with 100 changed", func() string { return r.command("backup", "run", place) })
 	}
 	if *bucketBinary == "" {
@@ -247,7 +247,7 @@ func (r *bucketRig) seal() {
 func (r *bucketRig) expiry() {
 	n := min(*choreTenants, 2000)
 	for range 2 {
-		r.each(0, n, func(name string) error { return errors.Join(r.commit(name), r.sleep(name)) })
+		r.each(n, func(name string) error { return errors.Join(r.commit(name), r.sleep(name)) })
 	}
 	r.measure("expiry", func() string {
 		r.command("retention", "1s", "--yes")

@@ -175,10 +175,10 @@ func (ls *Lists) Changes(ctx context.Context, since storage.Cursor) (changes sto
 // droppedSince returns the names of a list's drops after one, or of all if that has no tag.
 func (ls *Lists) droppedSince(ctx context.Context, l reading, since drop) (names []string, _ error) {
 	first := since.number + 1
-	switch {
-	case since.tag == l.last.tag:
+	switch since.tag {
+	case l.last.tag:
 		return nil, nil
-	case since.tag == 0:
+	case 0:
 		first = 0
 	}
 	if first > l.last.number || l.last.number-first > dropsKept {

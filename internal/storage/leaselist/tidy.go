@@ -149,7 +149,7 @@ func (l *list) tidy(ctx context.Context, closing bool) error {
 	defer cancel()
 	unread := parallel.Try(reading, readsAtOnce/4, looks, func(ctx context.Context, k *look) error {
 		if !k.needs || ctx.Err() != nil {
-			return nil
+			return ctx.Err()
 		}
 		e, err := l.bucket.Head(ctx, k.name)
 		k.out = err == nil && !e.Unreadable && e.Head.Rank(l.worker) != 0

@@ -156,7 +156,7 @@ func (b bucket) Swap(ctx context.Context, key, etag string, data []byte) (string
 	if err := b.call(ctx, func() {
 		if swapped = string(b.objects[key]) == etag; swapped {
 			b.objects[key] = data
-			b.world.writes++
+			b.writes++
 			b.check()
 		}
 	}); err != nil {
@@ -169,7 +169,7 @@ func (b bucket) Swap(ctx context.Context, key, etag string, data []byte) (string
 }
 
 func (b bucket) Put(ctx context.Context, key string, data []byte) error {
-	return b.call(ctx, func() { b.objects[key] = data; b.world.writes++ })
+	return b.call(ctx, func() { b.objects[key] = data; b.writes++ })
 }
 
 func (b bucket) Keys(ctx context.Context, folder string) ([]string, error) {
