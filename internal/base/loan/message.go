@@ -1,6 +1,7 @@
 package loan
 
 import (
+	"slices"
 	"time"
 
 	"paddock/internal/base/lease"
@@ -32,10 +33,15 @@ type Transcript struct {
 	Bytes int
 }
 
+// size is about what the step takes, in memory or in a message.
+func (s *Step) size() int {
+	const overhead = 128
+	return len(s.Body) + 8*(len(s.Times)+len(s.Plans)) + overhead
+}
+
 // Add appends a step, if there is room for it.
 func (t *Transcript) Add(s Step) bool {
-	const overhead = 128
-	size := len(s.Body) + 8*(len(s.Times)+len(s.Plans)) + overhead
+	size := s.size()
 	if len(s.Body) > MaxBody || t.Bytes+size > maxTranscript {
 		return false
 	}
@@ -144,6 +150,11 @@ func ReadID(b []byte) (ID, error) {
 }
 
 func appendSteps(b []byte, steps []Step) []byte {
+	size := 0
+	for i := range steps {
+		size += steps[i].size()
+	}
+	b = slices.Grow(b, size)
 	for i := range steps {
 		s := &steps[i]
 		b = wire.Len(wire.Bool(wire.Bytes(b, s.Body), s.Cursor), len(s.Times))

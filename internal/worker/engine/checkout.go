@@ -161,6 +161,7 @@ func (c *checkout) repeats(s *stream) (_ *exchange, err error) {
 	if last.request != sha256.Sum256(x.req.Body) {
 		return nil, nil
 	}
+	last.answer = bytes.Clone(last.answer) // the stream's next request may overwrite it
 	if last.spilled != nil {
 		last.answer, err = x.engine.spill.get(x.ctx, x.deadline(), last.spilled)
 	}
@@ -298,6 +299,9 @@ func (c *checkout) batonOf(inTransaction, held bool) []byte {
 	return x.engine.batons.Encode(&c.room, x.db.name, &b)
 }
 
+// reusedAnswerBytes is the most room that an open transaction keeps from one answer to the next. It isn't counted.
+const reusedAnswerBytes = 8 << 10
+
 // remember moves the stream on to its next baton, with the answer for a resend of this one.
 func (c *checkout) remember(answer []byte, shown lease.TXID) {
 	x, s := c.x, c.x.stream
@@ -305,13 +309,17 @@ func (c *checkout) remember(answer []byte, shown lease.TXID) {
 		return
 	}
 	s.seq++
+	var room []byte
+	if x.open() && !s.repeatOnly && cap(s.last.answer) <= reusedAnswerBytes { // so none is being spilled
+		room = s.last.answer[:0]
+	}
 	x.engine.forgetLast(s)
 	s.last = exchange{request: sha256.Sum256(x.req.Body), shown: shown}
 	if len(answer) <= maxReplayBytes && !x.meter.flushed {
-		s.last.answer = bytes.Clone(answer)
+		s.last.answer = append(room, answer...)
 	}
 	if c.stores || s.seq == 1 {
-		s.stored = c.stored.Clone()
+		s.stored.Keep(c.stored)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"paddock/internal/base/buffer"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/loan"
 	"paddock/internal/base/loop"
@@ -157,9 +158,11 @@ type lentRun struct {
 }
 
 func (r *lentRun) repeat(steps []loan.Step) (err error) {
-	room := make([]byte, 0, 2<<10)
+	room, t := buffer.Get(8<<10), new(tape)
+	defer buffer.Put(room)
 	for _, step := range steps {
-		room, err = r.serve(&tape{role: repeating, step: step}, step.Body, step.Cursor, room[:0])
+		*t = tape{role: repeating, step: step}
+		_, err = r.serve(t, step.Body, step.Cursor, (*room)[:0])
 		if own, failed := errors.AsType[*sqlcall.Error](err); failed && !own.Imposed {
 			return fmt.Errorf("%w: it failed with %s", ErrOtherAnswer, own.Code)
 		} else if err != nil {

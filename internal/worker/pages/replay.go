@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
@@ -48,8 +49,9 @@ func (db *DB) Replay(ctx context.Context, log Log, last lease.TXID, store func(c
 	}
 	db.writer.replaying = true
 	defer func() { db.writer.replaying = false }()
-	r := &replay{db: db, log: log, last: last, store: store, groups: groupCodecs.Get().(*groupCodec), touched: map[uint32]*page{}}
-	defer groupCodecs.Put(r.groups)
+	r := replays.Get().(*replay)
+	r.db, r.log, r.last, r.store, r.groups = db, log, last, store, groupCodecs.Get().(*groupCodec)
+	defer r.free()
 	r.begin()
 	err := log(after, last, func(txid lease.TXID, change []byte) error {
 		if err := r.add(ctx, txid, change); err != nil {
@@ -62,6 +64,18 @@ func (db *DB) Replay(ctx context.Context, log Log, last lease.TXID, store func(c
 	}
 	db.Advance(last)
 	return err
+}
+
+// A standby's copy replays a record or two before each transaction that it borrows.
+var replays = sync.Pool{New: func() any { return &replay{touched: map[uint32]*page{}} }}
+
+func (r *replay) free() {
+	const keptBytes = 64 << 10 // a larger batch may have left a large map too
+	groupCodecs.Put(r.groups)
+	if r.begin(); cap(r.changes) <= keptBytes {
+		*r = replay{changes: r.changes, touched: r.touched}
+		replays.Put(r)
+	}
 }
 
 func (r *replay) begin() {

@@ -158,7 +158,7 @@ func (s *Signer) Decode(room *Room, tenant string, text []byte) (b Baton, err er
 	texts := r.Len()
 	b.Stored = slices.Grow(b.Stored, min(texts, maxStoredTexts))
 	for range texts {
-		b.Stored = append(b.Stored, storedText{int32(r.Int()), r.Bytes()})
+		b.Stored = append(b.Stored, storedText{id: int32(r.Int()), text: r.Bytes()})
 	}
 	if r.More() {
 		b.Dump = r.Byte()

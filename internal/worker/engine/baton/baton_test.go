@@ -12,7 +12,7 @@ import (
 // FuzzBaton signs whatever it is given, to reach the decoder behind the signature.
 func FuzzBaton(f *testing.F) {
 	s := NewSigner([]byte("test"))
-	seed := Baton{InTransaction: true, Stream: 7, Seq: 2, Session: sqlite.Session{LastRowID: -1}, Stored: StoredSQL{{-3, []byte("SELECT 1")}}}
+	seed := Baton{InTransaction: true, Stream: 7, Seq: 2, Session: sqlite.Session{LastRowID: -1}, Stored: StoredSQL{{id: -3, text: []byte("SELECT 1")}}}
 	raw, _ := base64.RawURLEncoding.AppendDecode(nil, s.Encode(new(Room), "acme", &seed)[1:]) // without its mark
 	f.Add(raw[:len(raw)-signatureBytes])
 	f.Fuzz(func(t *testing.T, content []byte) {

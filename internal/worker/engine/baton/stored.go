@@ -1,6 +1,7 @@
 package baton
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -20,6 +21,7 @@ type StoredSQL []storedText
 type storedText struct {
 	id   int32
 	text []byte
+	own  bool // text is in no request's memory
 }
 
 func (s StoredSQL) index(id int32) int {
@@ -47,7 +49,7 @@ func (s *StoredSQL) Add(sql sqlcall.SQL) *sqlcall.Error {
 	case s.Size()+len(sql.Text) > maxStoredBytes:
 		return sqlite.NewError("SQL_STORE_TOO_LARGE", fmt.Sprintf("a stream can store %d bytes of SQL; close some", maxStoredBytes))
 	}
-	*s = append(*s, storedText{sql.ID, sql.Text})
+	*s = append(*s, storedText{id: sql.ID, text: sql.Text})
 	return nil
 }
 
@@ -67,12 +69,14 @@ func (s StoredSQL) Resolve(sql *sqlcall.SQL) {
 	}
 }
 
-// Clone returns a copy that outlives the request.
-func (s StoredSQL) Clone() StoredSQL {
-	c, all := slices.Clone(s), make([]byte, 0, s.Size())
-	for i := range c {
-		all = append(all[len(all):], c[i].text...)
-		c[i].text = slices.Clip(all)
+// Keep makes s a copy of from that outlives the request. Only the texts that are new to the stream are copied, since
+// some clients store each statement of a transaction.
+func (s *StoredSQL) Keep(from StoredSQL) {
+	clear(*s)
+	*s = append((*s)[:0], from...)
+	for i := range *s {
+		if t := &(*s)[i]; !t.own {
+			t.text, t.own = bytes.Clone(t.text), true
+		}
 	}
-	return c
 }
