@@ -21,7 +21,10 @@ The shadow's authorizer denies all other SQL, which stops extensions too, since 
 ## Round trips
 
 Describing each statement at `prepare` doubles the round trips of any driver that doesn't cache statements. So a small scanner finds the parameters and the end, and the fuzzer compares it with SQLite.
-With no check at all, the shell's `.import` would take a missing table for one with no columns. So a `SELECT` without parameters is still described. That takes a second round trip, as do drivers that ask for columns before the first step, such as JDBC's and Ruby's.
+With no check at all, the shell's `.import` would take a missing table for one with no columns. So every `SELECT` without parameters was described, and now only `SELECT * FROM t` is.
+
+JDBC's driver and Ruby's ask for the columns before the first step. A connection now remembers those of 256 queries, so it asks once for each text. Running the query at that call was rejected, since its step may come much later.
+A query with a `*` isn't remembered: a new column would fail it once on each connection, and a driver that had been told the old names would otherwise misread its rows. Without one, only a renamed rowid, a name's case or a declared type can change. That gives `SQLITE_SCHEMA`.
 
 At first every statement was a cursor, which has no limit on its result. But a cursor leaves the event loop and the shared connection, at the proxy and at the worker, and that took over half of a point read's time.
 So a statement is now a pipeline, and only a query that passes `result_bytes` is sent again as a cursor. That wastes about 0.2 s on such a query.
@@ -31,18 +34,22 @@ A plain `BEGIN` travels with the next statement. `BEGIN IMMEDIATE` doesn't, sinc
 
 ## Large results
 
-The first step takes the whole result, into a file beyond 1 MiB. Handing out rows as they arrive would give the first sooner. But a resend would then be impossible after the first row,
-a slow reader would be cut off, and any other statement on the connection would have to drain the rest anyway. So the spool stays. With rows of 1 KB, through the proxy on a busy machine:
+At first, the first step took any result whole, into a file beyond 1 MiB, so that a resend was always possible. A gigabyte then took seconds to give its first row, needed that much disk, and couldn't be abandoned.
+Now a cursor's rows are handed out as they come. The spool stays as a queue, for another statement that needs the connection, and for a slow reader, which takes 4 MiB ahead at most once a second so that the server doesn't give it up. One row every 5 s for 80 s read on to its end.
+With rows of 1 KB, through the proxy on a busy machine, one run each:
 
-| Result | First row | Last row | The process's memory |
+| Result | Whole: first row, last row | Streamed | The process's memory |
 |---|---|---|---|
-| 10 MB | 0.07 s | 0.08 s | 19 MiB |
-| 100 MB | 0.6 s | 0.7 s | 19 MiB |
-| 1 GB | 5.0 s | 6.6 s | 19 MiB |
+| 10 MB, which is still taken whole | 0.17 s, 0.19 | 0.23, 0.25 | 21 and 22 MiB |
+| 100 MB | 1.05, 1.27 | 0.15, 0.73 | The same |
+| 1 GB | 8.2, 9.6 | 0.13, 6.1 | The same |
+
+The price is that a failover ends such a result with an error. To run it again, compare a digest of the rows so far and go on would often work, and wasn't built.
+Nor was a pipeline that turns into a cursor at the server, which would save the first try. A low limit for that try was rejected: a slow sort with a megabyte of rows would then run twice.
 
 ## Libraries
 
-libcurl does HTTP and TLS. JSON is YAJL's, whose last release is old, though Debian maintains it. It alone of Debian 12's C parsers hands over a number's text and a string's length. By their documentation, Jansson refuses `1e999`,
+libcurl connects, and does TLS. It also did HTTP, until [that proved a third of the client's CPU](#speed). Debian 12 has no maintained parser of responses by itself, so `response.c` finds their ends, and is fuzzed. JSON is YAJL's, whose last release is old, though Debian maintains it. It alone of Debian 12's C parsers hands over a number's text and a string's length. By their documentation, Jansson refuses `1e999`,
 json-c takes `-0` for an integer, and cJSON ends a string at a NUL. None of those was tried. yyjson would do, once Debian's stable release has it.
 
 ## What the frameworks taught
@@ -91,5 +98,16 @@ Other work shared those cores' caches and the disk, so the figures are noisy. Ea
 
 The rounds of pipelines and of `psycopg` took turns, and those of cursors came just before. Python itself took about 5 ms of each transaction. The lease's share wasn't measured by itself, and nothing was lent, since no standby was nearer than the writer.
 
-So the goal of matching PostgreSQL is missed. A read there is one exchange between two processes. Ours also asks a standby whether the lease stands, and through the proxy it passes four.
-The library's own share is about 170,000 instructions a statement, of which libcurl takes 115,000, with five calls of `poll`. Framing HTTP ourselves might save 40 µs, and wouldn't close the gap.
+The library's own share was then about 170,000 instructions a statement, of which libcurl took 115,000, with five calls of `poll`. So it now writes its requests and frames the answers itself, in four system calls.
+These rounds were made likewise, with `psycopg`'s C extension and a synchronous standby.
+
+| | A point read, µs | The client's CPU for it | A transaction, ms |
+|---|---|---|---|
+| Through the proxy, by libcurl's transfers | 305 (296 to 332) | 100 (96 to 116) | 13.2 (10.2 to 14.4) |
+| **Through the proxy, now** | 289 (264 to 292) | 75 (67 to 77) | 11.1 (10.3 to 12.3) |
+| At the writer, by libcurl's transfers | 318 (286 to 322) | 109 (100 to 110) | 11.1 (10.5 to 11.7) |
+| **At the writer, now** | 264 (252 to 273) | 69 (67 to 71) | 9.4 (7.4 to 10.4) |
+| `psycopg`, in all six rounds | 128 (113 to 135) | 68 (59 to 71) | 7.8 (6.9 to 8.5) |
+
+**The goal of matching PostgreSQL is still missed, and no longer because of the library,** whose CPU is now `psycopg`'s. A read there is one exchange between two sleeping processes, which is nearly all of its 128 µs.
+Ours has two in a row: with the writer, and the writer's with a standby, to learn that its lease stands. Only a read that trusts a clock could skip the second, and [reads don't](confirming-reads.md).

@@ -172,7 +172,7 @@ static void free_error(struct server_error *e) {
 }
 
 void columns_free(struct column *columns, int count) {
-    for (int i = 0; i < count; i++) {
+    for (int i = 0; columns && i < count; i++) {
         free(columns[i].name);
         free(columns[i].decltype);
     }
@@ -457,8 +457,7 @@ static void stop(struct answer *a) {
 
 bool answer_end(struct answer *a) {
     bool ok = answer_feed(a, "\n", 1) && parse_unfed(a->parser) &&
-              yajl_complete_parse(a->parser->yajl) == yajl_status_ok && a->parser->depth == 0 &&
-              (spool_rewind(&a->rows) || cannot_keep(a));
+              yajl_complete_parse(a->parser->yajl) == yajl_status_ok && a->parser->depth == 0;
     stop(a);
     return judge(a, ok);
 }
@@ -470,5 +469,6 @@ void answer_free(struct answer *a) {
     free_error(&a->refusal);
     columns_free(a->columns, a->column_count);
     spool_free(&a->rows);
+    failure_clear(&a->late);
     *a = (struct answer){0};
 }

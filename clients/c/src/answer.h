@@ -3,6 +3,7 @@
 
 #include <sqlite3.h>
 
+#include "failure.h"
 #include "request.h"
 #include "spool.h"
 
@@ -43,12 +44,14 @@ struct answer {
     struct server_error refusal; // of the whole request
     bool names_refusal;          // it has the field that tells Paddock's refusals from a gateway's
 
-    struct column *columns;
+    struct column *columns; // whoever takes them leaves their count
     int column_count;
     bool read_only;
     struct spool rows;
-    long long row_count;
+    long long row_count; // of the whole ones that have come
     struct counter counters[STEP_COUNT];
+
+    struct failure late; // what has ended a cursor after its first rows, or nothing
 
     bool malformed;
     int local_errno; // why this process couldn't keep the answer

@@ -47,7 +47,7 @@ int connection_raise(struct connection *c, const struct failure *f) {
     sqlite3_stmt *stmt = NULL;
     c->raising = f;
     int rc = connection_compile(c, "SELECT paddock_raise()", &stmt);
-    if (rc == SQLITE_OK) rc = REAL(step)(stmt);
+    if (rc == SQLITE_OK) rc = connection_step(c, stmt); // SQLITE_SCHEMA has it compiled again
     REAL(finalize)(stmt);
     return rc;
 }
@@ -113,6 +113,7 @@ int connection_send(struct connection *c, const struct request *r, struct answer
         if (a->counters[i].known) c->counters[i] = a->counters[i].value;
     }
     bool writes = r->type == REQUEST_RUN && (r->kind == SQL_CHANGE || r->kind == SQL_DEFINE);
+    if (writes && r->kind == SQL_DEFINE) descriptions_clear(&c->descriptions);
     c->wrote = (c->wrote || writes) && session_in_transaction(&c->session);
     return f->code;
 }
@@ -133,6 +134,7 @@ static void destroy(struct connection *c) {
         c->definitions = d->next;
         free(d);
     }
+    descriptions_clear(&c->descriptions);
     sqlite3_free_filename(c->filename);
     name_free(&c->name);
     free(c);

@@ -5,6 +5,7 @@
 
 #include <stdatomic.h>
 
+#include "descriptions.h"
 #include "real.h"
 #include "registry.h"
 #include "session.h"
@@ -39,6 +40,7 @@ struct connection {
     struct name name;
     sqlite3_filename filename;
     struct session session;
+    struct descriptions descriptions;
 
     struct statement *statements;
     int running;  // how many of them have rows left, or are waiting for the server

@@ -1,13 +1,16 @@
 #include "http.h"
 
+#include <limits.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <pthread.h>
 #include <stdio.h>
+#include <sys/param.h>
 #include <sys/random.h>
 #include <time.h>
 
-enum { CONNECT_TIMEOUT_S = 5, KEEPALIVE_S = 2, UNACKNOWLEDGED_MS = 10000 };
+enum { CONNECT_TIMEOUT_S = 5, KEEPALIVE_S = 2, UNACKNOWLEDGED_MS = 10000, ASK_EVERY_MS = 500 };
 
 long long now_ms(clockid_t clock) {
     struct timespec t;
@@ -15,22 +18,11 @@ long long now_ms(clockid_t clock) {
     return t.tv_sec * 1000LL + t.tv_nsec / 1000000;
 }
 
-static size_t on_bytes(char *bytes, size_t one, size_t size, void *answer) {
-    return answer_feed(answer, bytes, one * size) ? size : 0;
-}
-
 static int on_progress(void *context, curl_off_t down_total, curl_off_t down, curl_off_t up_total,
                        curl_off_t up) {
     (void)down_total, (void)down, (void)up_total, (void)up;
     struct http *h = context;
     return h->cancelled(h->context);
-}
-
-// NOLINTNEXTLINE(readability-non-const-parameter): the type is libcurl's
-static int on_send(void *delivery, char *peer, char *own, int peer_port, int own_port) {
-    (void)peer, (void)own, (void)peer_port, (void)own_port;
-    ((struct delivery *)delivery)->sends++;
-    return CURL_PREREQFUNC_OK;
 }
 
 // No program that this one starts inherits the socket, and a dead machine is noticed in seconds.
@@ -63,17 +55,14 @@ static CURL *new_handle(struct http *h) {
     curl_easy_setopt(c, CURLOPT_NOSIGNAL, 1L);
     curl_easy_setopt(c, CURLOPT_PROXY, ""); // the name alone says where the token goes
     curl_easy_setopt(c, CURLOPT_HTTP_VERSION, (long)CURL_HTTP_VERSION_1_1);
-    curl_easy_setopt(c, CURLOPT_USERAGENT, "paddock-sqlite");
+    curl_easy_setopt(c, CURLOPT_CONNECT_ONLY, 1L);
     curl_easy_setopt(c, CURLOPT_OPENSOCKETFUNCTION, open_socket);
     curl_easy_setopt(c, CURLOPT_CONNECTTIMEOUT, (long)CONNECT_TIMEOUT_S);
     curl_easy_setopt(c, CURLOPT_TCP_KEEPALIVE, 1L);
     curl_easy_setopt(c, CURLOPT_TCP_KEEPINTVL, (long)KEEPALIVE_S);
-    curl_easy_setopt(c, CURLOPT_PREREQFUNCTION, on_send);
-    curl_easy_setopt(c, CURLOPT_WRITEFUNCTION, on_bytes);
     curl_easy_setopt(c, CURLOPT_XFERINFOFUNCTION, on_progress);
     curl_easy_setopt(c, CURLOPT_XFERINFODATA, h);
     curl_easy_setopt(c, CURLOPT_NOPROGRESS, 0L);
-    curl_easy_setopt(c, CURLOPT_LOW_SPEED_LIMIT, 1L);
     if (h->name->ca_file) {
         curl_easy_setopt(c, CURLOPT_CAINFO, h->name->ca_file);
         curl_easy_setopt(c, CURLOPT_CAPATH, NULL);
@@ -81,46 +70,122 @@ static CURL *new_handle(struct http *h) {
     return c;
 }
 
-static bool add_header(struct curl_slist **headers, const char *format, ...) {
-    va_list args;
-    va_start(args, format);
-    char *line = sqlite3_vmprintf(format, args);
-    va_end(args);
-    struct curl_slist *longer = line ? curl_slist_append(*headers, line) : NULL;
-    sqlite3_free(line);
-    if (longer) *headers = longer;
-    return longer != NULL;
+static bool is_ready(const struct http *h, short events, int ms) {
+    return poll(&(struct pollfd){.fd = h->socket, .events = events}, 1, ms) > 0;
 }
 
-// With a reading of this clock, the writer can answer a transaction's statements without asking a
+// An idle connection has something to read only if the server has closed it.
+static CURLcode connect_if_needed(struct http *h) {
+    if (h->curl && !is_ready(h, POLLIN, 0)) return CURLE_OK;
+    http_close(h);
+    h->curl = new_handle(h);
+    if (!h->curl) return CURLE_OUT_OF_MEMORY;
+    CURLcode rc = curl_easy_setopt(h->curl, CURLOPT_URL, h->name->url);
+    if (!rc) rc = curl_easy_perform(h->curl);
+    return rc ? rc : curl_easy_getinfo(h->curl, CURLINFO_ACTIVESOCKET, &h->socket);
+}
+
+static CURLcode await(const struct http *h, short events) {
+    long long deadline = now_ms(CLOCK_MONOTONIC) + h->timeout_s * 1000;
+    while (!is_ready(h, events, ASK_EVERY_MS)) {
+        if (h->cancelled(h->context)) return CURLE_ABORTED_BY_CALLBACK;
+        if (now_ms(CLOCK_MONOTONIC) >= deadline) return CURLE_OPERATION_TIMEDOUT;
+    }
+    return CURLE_OK;
+}
+
+// Reads once. To find nothing is no failure.
+static CURLcode read_some(struct http *h, struct answer *a) {
+    char bytes[CURL_MAX_WRITE_SIZE];
+    size_t size = 0;
+    struct response *r = &h->response;
+    CURLcode rc = curl_easy_recv(h->curl, bytes, sizeof bytes, &size);
+    h->may_have_bytes = rc != CURLE_AGAIN;
+    if (rc) return rc == CURLE_AGAIN ? CURLE_OK : CURLE_RECV_ERROR;
+    if (size) {
+        if (response_feed(r, bytes, size, a)) return CURLE_OK;
+        return r->part == PART_MALFORMED ? CURLE_WEIRD_SERVER_REPLY : CURLE_WRITE_ERROR;
+    }
+    if (r->part != PART_UNTIL_CLOSE) return r->status ? CURLE_PARTIAL_FILE : CURLE_GOT_NOTHING;
+    r->part = PART_END;
+    return CURLE_OK;
+}
+
+// A server may refuse a large request before it has read it, and hang up. Its answer then counts.
+static CURLcode send_all(struct http *h, const char *bytes, size_t size, struct answer *a,
+                         bool *whole) {
+    CURLcode rc = CURLE_OK;
+    while (!rc && size && h->response.part != PART_END) {
+        size_t sent = 0;
+        rc = curl_easy_send(h->curl, bytes, size, &sent);
+        bytes += sent;
+        size -= sent;
+        if (rc && rc != CURLE_AGAIN) return CURLE_OK;
+        if (!rc) continue;
+        rc = h->may_have_bytes ? CURLE_OK : await(h, POLLIN | POLLOUT);
+        if (!rc) rc = read_some(h, a);
+    }
+    *whole = !size;
+    return rc;
+}
+
+// With a reading of the clock, the writer can answer a transaction's statements without asking a
 // standby.
-static bool add_clock(struct curl_slist **headers, const struct http *h) {
-    return !*machine || add_header(headers, "Paddock-Clock: %s-%016llx-%lld", machine, h->clock,
-                                   now_ms(CLOCK_BOOTTIME));
+static char *encode(const struct http *h, const struct post *p, size_t *size) {
+    sqlite3_str *s = sqlite3_str_new(NULL);
+    sqlite3_str_appendf(s,
+                        "POST /db/%s/%s HTTP/1.1\r\nHost: %s\r\nUser-Agent: paddock-sqlite\r\n"
+                        "Authorization: Bearer %s\r\nIdempotency-Key: %s\r\nPaddock-Stamp: %lld\r\n"
+                        "Content-Type: application/json\r\nContent-Length: %llu\r\n",
+                        h->name->tenant, p->path, h->name->host, h->name->token, p->key,
+                        p->stamp_ms, (unsigned long long)p->size);
+    if (*machine) {
+        sqlite3_str_appendf(s, "Paddock-Clock: %s-%016llx-%lld\r\n", machine, h->clock,
+                            now_ms(CLOCK_BOOTTIME));
+    }
+    sqlite3_str_appendall(s, "\r\n");
+    sqlite3_str_append(s, (const char *)p->body,
+                       (int)MIN(p->size, INT_MAX / 2)); // which is too much
+    *size = (size_t)sqlite3_str_length(s);
+    return sqlite3_str_finish(s);
+}
+
+static struct delivery conclude(struct http *h, CURLcode rc) {
+    const struct response *r = &h->response;
+    struct delivery d = {rc, r->status, .sent = true, .arriving = !rc && r->part != PART_END};
+    if (rc || (!d.arriving && r->closes)) http_close(h);
+    return d;
+}
+
+struct delivery http_receive(struct http *h, bool wait, struct answer *a) {
+    CURLcode rc = CURLE_OK;
+    if (h->response.status && h->cancelled(h->context)) rc = CURLE_ABORTED_BY_CALLBACK;
+    if (!rc && wait && !h->may_have_bytes) rc = await(h, POLLIN);
+    return conclude(h, rc ? rc : read_some(h, a));
+}
+
+static bool has_first_rows(const struct delivery *d, const struct answer *a) {
+    return d->status == 200 && a->baton && a->row_count && !a->finished && !a->refusal.message;
 }
 
 struct delivery http_post(struct http *h, const struct post *p, long timeout_s, struct answer *a) {
-    struct delivery d = {.result = CURLE_OUT_OF_MEMORY};
-    struct curl_slist *headers = NULL;
-    char *url = sqlite3_mprintf("%s%s", h->name->url, p->path);
+    size_t size = 0;
     h->problem[0] = 0;
-    if (!h->curl) h->curl = new_handle(h);
-    if (h->curl && url && curl_easy_setopt(h->curl, CURLOPT_URL, url) == CURLE_OK &&
-        add_header(&headers, "Authorization: Bearer %s", h->name->token) &&
-        add_header(&headers, "Idempotency-Key: %s", p->key) &&
-        add_header(&headers, "Paddock-Stamp: %lld", p->stamp_ms) && add_clock(&headers, h) &&
-        add_header(&headers, "Content-Type: application/json") && add_header(&headers, "Expect:")) {
-        curl_easy_setopt(h->curl, CURLOPT_HTTPHEADER, headers);
-        curl_easy_setopt(h->curl, CURLOPT_POSTFIELDSIZE_LARGE, (curl_off_t)p->size);
-        curl_easy_setopt(h->curl, CURLOPT_POSTFIELDS, p->body);
-        curl_easy_setopt(h->curl, CURLOPT_WRITEDATA, a);
-        curl_easy_setopt(h->curl, CURLOPT_LOW_SPEED_TIME, timeout_s);
-        curl_easy_setopt(h->curl, CURLOPT_PREREQDATA, &d);
-        d.result = curl_easy_perform(h->curl);
-        curl_easy_getinfo(h->curl, CURLINFO_RESPONSE_CODE, &d.status);
+    CURLcode rc = h->cancelled(h->context) ? CURLE_ABORTED_BY_CALLBACK : connect_if_needed(h);
+    char *request = rc ? NULL : encode(h, p, &size);
+    if (!request) {
+        http_close(h);
+        return (struct delivery){.result = rc ? rc : CURLE_OUT_OF_MEMORY};
     }
-    curl_slist_free_all(headers);
-    sqlite3_free(url);
+    h->response = (struct response){0};
+    h->timeout_s = timeout_s;
+    h->may_have_bytes = false;
+    bool whole = false;
+    struct delivery d = conclude(h, send_all(h, request, size, a, &whole));
+    sqlite3_free(request);
+    while (d.arriving && !(whole && p->streams && has_first_rows(&d, a)))
+        d = http_receive(h, true, a);
+    if (!whole) http_close(h);
     return d;
 }
 

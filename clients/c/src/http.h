@@ -1,11 +1,12 @@
-// Sends one request once, with libcurl, on a connection that it keeps open.
+// Sends one request once, on a connection that it keeps open. libcurl makes that, and does its TLS.
+// A transfer of libcurl's own would take as long as all the rest of a short statement's time here.
 #pragma once
 
 #include <curl/curl.h>
 #include <time.h>
 
-#include "answer.h"
 #include "name.h"
+#include "response.h"
 
 // Set the first three fields, and zero the rest.
 struct http {
@@ -13,7 +14,11 @@ struct http {
     bool (*cancelled)(void *context); // asked at least once a second
     void *context;
 
-    CURL *curl;
+    CURL *curl; // NULL if there is no connection
+    curl_socket_t socket;
+    bool may_have_bytes; // TLS may hold some that the socket no longer shows
+    struct response response;
+    long timeout_s;
     unsigned long long clock; // names the one that it reads
     char problem[CURL_ERROR_SIZE];
 };
@@ -24,18 +29,24 @@ struct post {
     size_t size;
     char key[33];
     long long stamp_ms;
-    bool begins; // for its answer
+    bool begins;  // for its answer
+    bool streams; // its first rows are wanted before its last
 };
 
 struct delivery {
     CURLcode result;
     long status;
-    int sends; // libcurl itself sends again if a connection that it reused was dead
+    bool sent;     // some of the request may have arrived
+    bool arriving; // all is well so far, and the rest of the answer is for http_receive
 };
 
 long long now_ms(clockid_t clock);
 
 struct delivery http_post(struct http *h, const struct post *p, long timeout_s, struct answer *a);
+
+// Takes the next bytes of an answer that is arriving. Without wait, there may be none.
+struct delivery http_receive(struct http *h, bool wait, struct answer *a);
+
 void http_close(struct http *h);
 
 // For a child process. To close the connection would end its parent's TLS session, so it leaks.

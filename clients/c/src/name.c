@@ -112,9 +112,10 @@ static int parse(struct name *n, char *options, struct failure *f) {
                     "paddock: no valid token: add ?token=TOKEN to the name, or set PADDOCK_TOKEN");
     }
     if (n->ca_file && !tls) return fail(f, SQLITE_CANTOPEN, "paddock: ca_file needs tls=1");
-    n->url = sqlite3_mprintf("%s://%s/db/%s/", tls ? "https" : "http", host, tenant);
+    n->url = sqlite3_mprintf("%s://%s/", tls ? "https" : "http", host);
     n->display = sqlite3_mprintf(SCHEME "//%s/%s", host, tenant);
-    return n->url && n->display ? SQLITE_OK : fail(f, SQLITE_NOMEM, "out of memory");
+    bool made = n->url && n->display && replace(&n->host, host) && replace(&n->tenant, tenant);
+    return made ? SQLITE_OK : fail(f, SQLITE_NOMEM, "out of memory");
 }
 
 int name_parse(struct name *n, const char *rest, struct failure *f) {
@@ -127,6 +128,8 @@ int name_parse(struct name *n, const char *rest, struct failure *f) {
 
 void name_free(struct name *n) {
     sqlite3_free(n->url);
+    sqlite3_free(n->host);
+    sqlite3_free(n->tenant);
     sqlite3_free(n->display);
     sqlite3_free(n->token);
     sqlite3_free(n->ca_file);

@@ -6,7 +6,9 @@
 #include "failure.h"
 
 struct name {
-    char *url;     // of the tenant, with its last slash
+    char *url;  // of the server
+    char *host; // as that has it, with any port
+    char *tenant;
     char *display; // the name without its options, so without its token
     char *token, *ca_file, *server_functions;
     long timeout_s;

@@ -12,6 +12,9 @@ enum {
     FIRST_PAUSE_MS = 10,
     LONGEST_PAUSE_MS = 500,
     CLOSE_TIMEOUT_S = 2,
+    // A server gives up a cursor that isn't read. So a slow program takes its rows ahead of need.
+    READ_AHEAD_EVERY_MS = 1000,
+    READS_AHEAD = 256,
 };
 
 static unsigned forks;
@@ -40,6 +43,11 @@ static void leave_parent(struct session *s) {
     if (s->forks == forks) return;
     s->forks = forks;
     http_abandon(&s->http);
+    if (s->arriving) {
+        fail(&s->arriving->late, SQLITE_IOERR,
+             "paddock: the rest of the result goes to the parent of this process");
+        s->arriving = NULL;
+    }
     if (!is_held(s->baton)) return;
     end(s, "its transaction or temporary tables belong to the parent of this process");
     free(s->baton);
@@ -67,7 +75,8 @@ static int report(struct failure *f, const struct server_error *e) {
 
 // What one send has shown.
 struct verdict {
-    bool answered; // the answer is whole, and the session goes on with its baton
+    bool answered; // the session goes on with the answer's baton
+    bool arriving; // though that answer isn't whole yet
     bool doubtful; // otherwise, whether the request may have been applied
     bool retry;
 };
@@ -79,7 +88,7 @@ static struct verdict judge_refusal(const struct delivery *d, const struct answe
     fail(f, result_code(e->code), "paddock: %s: %s", e->code, e->message);
     // A cursor that fails after its start has run, at least in part.
     return (struct verdict){
-        .doubtful = d->sends > 1 || d->status == 200 || (d->status >= 500 && !unapplied),
+        .doubtful = d->status == 200 || (d->status >= 500 && !unapplied),
         .retry = unapplied || has_code(e, "OUTCOME_UNKNOWN"),
     };
 }
@@ -89,12 +98,10 @@ static bool may_pass(const struct session *s, const struct delivery *d) {
     case CURLE_COULDNT_RESOLVE_HOST:
     case CURLE_COULDNT_CONNECT:
     case CURLE_SSL_CONNECT_ERROR: return s->baton != NULL; // if it has never worked, say so at once
-    case CURLE_OPERATION_TIMEDOUT: return s->baton && !d->sends;
+    case CURLE_OPERATION_TIMEDOUT: return s->baton && !d->sent;
     case CURLE_GOT_NOTHING:
     case CURLE_PARTIAL_FILE:
-    case CURLE_RECV_ERROR:
-    case CURLE_SEND_ERROR:
-    case CURLE_SEND_FAIL_REWIND: return true;
+    case CURLE_RECV_ERROR: return true;
     default: return false;
     }
 }
@@ -102,7 +109,8 @@ static bool may_pass(const struct session *s, const struct delivery *d) {
 static struct verdict judge(const struct session *s, const struct delivery *d, struct answer *a,
                             struct failure *f) {
     const char *name = s->http.name->display;
-    struct verdict v = {.doubtful = d->sends > 0};
+    struct verdict v = {.doubtful = d->sent};
+    if (d->arriving) return (struct verdict){.answered = true, .arriving = true};
     bool whole = d->result == CURLE_OK && answer_end(a);
     if (whole && a->refusal.message && (d->status == 200 || a->names_refusal))
         return judge_refusal(d, a, f);
@@ -120,7 +128,7 @@ static struct verdict judge(const struct session *s, const struct delivery *d, s
         v.retry = d->status >= 500 || d->status == 429;
     } else {
         const char *problem = *s->http.problem ? s->http.problem : curl_easy_strerror(d->result);
-        fail(f, d->sends ? SQLITE_IOERR : SQLITE_CANTOPEN, "paddock: no answer from %s: %s", name,
+        fail(f, d->sent ? SQLITE_IOERR : SQLITE_CANTOPEN, "paddock: no answer from %s: %s", name,
              problem);
         v.retry = may_pass(s, d);
     }
@@ -153,6 +161,7 @@ static yajl_gen make_post(const struct session *s, const struct request *r, stru
     sqlite3_snprintf(sizeof p->key, p->key, "%016llx%016llx", key[0], key[1]);
     p->path = r->type == REQUEST_CURSOR ? "v3/cursor" : "v2/pipeline";
     p->begins = r->begins;
+    p->streams = r->type == REQUEST_CURSOR;
     p->stamp_ms = now_ms(CLOCK_REALTIME);
     yajl_gen body = request_encode(r, s->baton);
     if (body) yajl_gen_get_buf(body, &p->body, &p->size);
@@ -185,6 +194,8 @@ static int exchange(struct session *s, const struct request *r, struct answer *a
     if (!body) return fail(f, SQLITE_NOMEM, "out of memory");
     struct verdict v = send_until_known(s, &p, a, f);
     yajl_gen_free(body);
+    s->arriving = v.arriving ? a : NULL;
+    s->received_ms = now_ms(CLOCK_MONOTONIC_COARSE);
     if (v.answered) return accept_answer(s, a, f);
 
     bool only_reads = r->type == REQUEST_DESCRIBE || r->kind == SQL_QUERY;
@@ -199,11 +210,51 @@ static int exchange(struct session *s, const struct request *r, struct answer *a
     return f->code;
 }
 
+// A cursor only reads, and its baton stays good however it ends. Rows that have been handed over
+// can't be taken back, so it is never sent again.
+static void receive(struct session *s, bool wait) {
+    struct answer *a = s->arriving;
+    s->http.problem[0] = 0;
+    struct delivery d = http_receive(&s->http, wait, a);
+    s->received_ms = now_ms(CLOCK_MONOTONIC_COARSE);
+    if (d.arriving) return;
+    s->arriving = NULL;
+    struct failure cause = {0};
+    if (judge(s, &d, a, &cause).answered) {
+        if (a->error.message) report(&a->late, &a->error);
+    } else {
+        fail(&a->late, cause.code, "%s (the result is cut short after %lld rows)", cause.message,
+             a->row_count);
+    }
+    failure_clear(&cause);
+}
+
+void session_await_row(struct session *s, struct answer *a, long long row) {
+    leave_parent(s);
+    if (s->arriving != a) return;
+    if (now_ms(CLOCK_MONOTONIC_COARSE) - s->received_ms >= READ_AHEAD_EVERY_MS) {
+        s->http.may_have_bytes = true;
+        for (int i = 0; i < READS_AHEAD && s->arriving && s->http.may_have_bytes; i++)
+            receive(s, false);
+    }
+    while (s->arriving && a->row_count <= row) receive(s, true);
+}
+
+void session_drop(struct session *s, struct answer *a) {
+    leave_parent(s);
+    if (s->arriving == a) {
+        http_close(&s->http);
+        s->arriving = NULL;
+    }
+    answer_free(a);
+}
+
 // A plain BEGIN does nothing until the next statement, so it travels with one. JDBC follows each
 // commit with an empty transaction, and if that could be lost, it would report the commit as
 // failed.
 int session_send(struct session *s, const struct request *r, struct answer *a, struct failure *f) {
     leave_parent(s);
+    while (s->arriving) receive(s, true);
     if (s->ended.code) return fail(f, s->ended.code, "%s", s->ended.message);
     if (r->type != REQUEST_RUN) return exchange(s, r, a, f);
     struct scanner sql = {r->sql, strlen(r->sql)};

@@ -22,55 +22,67 @@ static bool open_file(struct spool *s) {
 }
 
 static bool flush(struct spool *s) {
+    struct spool_buffer *b = &s->newest;
     if (!s->has_file && !open_file(s)) return false;
-    for (size_t done = 0; done < s->size;) {
-        ssize_t wrote = TEMP_FAILURE_RETRY(write(s->file, s->buffer + done, s->size - done));
+    for (size_t done = 0; done < b->size;) {
+        ssize_t wrote = TEMP_FAILURE_RETRY(write(s->file, b->bytes + done, b->size - done));
         if (wrote < 0) return false;
         done += (size_t)wrote;
     }
-    s->size = 0;
+    s->file_size += (off_t)b->size;
+    b->size = 0;
+    return true;
+}
+
+static bool resize(struct spool_buffer *b, size_t capacity) {
+    char *bytes = realloc(b->bytes, capacity);
+    if (!bytes) return false;
+    b->bytes = bytes;
+    b->capacity = capacity;
     return true;
 }
 
 static bool make_room(struct spool *s) {
-    if (s->capacity == MEMORY_BYTES) return flush(s);
-    size_t capacity = MAX(FIRST_BYTES, 2 * s->capacity);
-    char *larger = realloc(s->buffer, capacity);
-    if (!larger) return false;
-    s->buffer = larger;
-    s->capacity = capacity;
-    return true;
+    size_t capacity = s->newest.capacity;
+    return capacity == MEMORY_BYTES ? flush(s) : resize(&s->newest, MAX(FIRST_BYTES, 2 * capacity));
 }
 
 bool spool_write(struct spool *s, const void *bytes, size_t size) {
+    struct spool_buffer *b = &s->newest;
     for (size_t done = 0; done < size;) {
-        if (s->size == s->capacity && !make_room(s)) return false;
-        size_t part = MIN(size - done, s->capacity - s->size);
-        memcpy(s->buffer + s->size, (const char *)bytes + done, part);
-        s->size += part;
+        if (b->size == b->capacity && !make_room(s)) return false;
+        size_t part = MIN(size - done, b->capacity - b->size);
+        memcpy(b->bytes + b->size, (const char *)bytes + done, part);
+        b->size += part;
         done += part;
     }
     return true;
 }
 
-bool spool_rewind(struct spool *s) { return !s->has_file || flush(s); }
-
 static bool refill(struct spool *s) {
+    struct spool_buffer *b = &s->oldest;
+    s->read = b->size = 0;
     errno = EIO;
-    if (!s->has_file) return false;
-    ssize_t got = TEMP_FAILURE_RETRY(pread(s->file, s->buffer, s->capacity, s->offset));
+    if (s->offset == s->file_size) {
+        struct spool_buffer empty = *b;
+        *b = s->newest;
+        s->newest = empty;
+        return b->size > 0;
+    }
+    if (!resize(b, MEMORY_BYTES)) return false;
+    size_t wanted = (size_t)MIN(MEMORY_BYTES, s->file_size - s->offset);
+    ssize_t got = TEMP_FAILURE_RETRY(pread(s->file, b->bytes, wanted, s->offset));
     if (got <= 0) return false;
     s->offset += got;
-    s->size = (size_t)got;
-    s->read = 0;
+    b->size = (size_t)got;
     return true;
 }
 
 bool spool_read(struct spool *s, void *bytes, size_t size) {
     for (size_t done = 0; done < size;) {
-        if (s->read == s->size && !refill(s)) return false;
-        size_t part = MIN(size - done, s->size - s->read);
-        memcpy((char *)bytes + done, s->buffer + s->read, part);
+        if (s->read == s->oldest.size && !refill(s)) return false;
+        size_t part = MIN(size - done, s->oldest.size - s->read);
+        memcpy((char *)bytes + done, s->oldest.bytes + s->read, part);
         s->read += part;
         done += part;
     }
@@ -79,6 +91,7 @@ bool spool_read(struct spool *s, void *bytes, size_t size) {
 
 void spool_free(struct spool *s) {
     if (s->has_file) close(s->file);
-    free(s->buffer);
+    free(s->newest.bytes);
+    free(s->oldest.bytes);
     *s = (struct spool){0};
 }

@@ -1,4 +1,4 @@
-// A spool keeps bytes until they are read: the first MiB in memory, and more in a file with no
+// A spool is a queue of bytes. It keeps a MiB at each end in memory, and the rest in a file with no
 // name.
 #pragma once
 
@@ -6,17 +6,22 @@
 #include <stddef.h>
 #include <sys/types.h>
 
-// Zeroed, it is empty. All writes come before spool_rewind, and all reads after.
+struct spool_buffer {
+    char *bytes;
+    size_t capacity, size;
+};
+
+// Zeroed, it is empty. Bytes go from newest, perhaps through the file, to oldest.
 struct spool {
-    char *buffer;
-    size_t capacity, size, read;
+    struct spool_buffer newest, oldest;
+    size_t read; // of oldest
     bool has_file;
-    int file;
-    off_t offset; // of the next read. The file's own would be shared with a child process
+    int file;     // it only grows, since a child process may be reading it too
+    off_t offset; // of the next read. The file's own would be shared with that child
+    off_t file_size;
 };
 
 // These set errno if they return false.
 bool spool_write(struct spool *s, const void *bytes, size_t size);
-bool spool_rewind(struct spool *s);
 bool spool_read(struct spool *s, void *bytes, size_t size);
 void spool_free(struct spool *s);

@@ -184,6 +184,25 @@ bool sql_ends_transaction(struct scanner s) {
     return IS_ANY(t, "commit", "end", "rollback") && is_plain_end(sql_next(&s), &s);
 }
 
+bool sql_selects_whole_table(struct scanner s) {
+    if (!token_is(first_token(&s), "select") || !token_is(sql_next(&s), "*") ||
+        !token_is(sql_next(&s), "from"))
+        return false;
+    struct token t;
+    do {
+        sql_next(&s);
+        t = sql_next(&s);
+    } while (token_is(t, "."));
+    return t.type == TOKEN_END || token_is(t, ";");
+}
+
+bool sql_may_select_all(struct scanner s) {
+    for (struct token last = {0}, t = sql_next(&s); t.size; last = t, t = sql_next(&s)) {
+        if (token_is(t, "*") && !token_is(last, "(")) return true;
+    }
+    return false;
+}
+
 // Counts the arguments that follow an opening parenthesis. As in SQLite, f(*) has none.
 static int count_arguments(struct scanner s) {
     struct token t = sql_next(&s);

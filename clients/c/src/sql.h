@@ -42,6 +42,12 @@ bool sql_cut(struct scanner *s);
 enum sql_kind sql_classify(struct scanner s);
 bool sql_may_give_rows(struct scanner s, enum sql_kind kind);
 
+// Says whether the statement is SELECT * FROM a table, and no more.
+bool sql_selects_whole_table(struct scanner s);
+
+// Says whether it has a * that may stand for a table's columns.
+bool sql_may_select_all(struct scanner s);
+
 // These know only the plain forms, such as BEGIN DEFERRED and ROLLBACK TRANSACTION.
 bool sql_begins_deferred(struct scanner s);
 bool sql_ends_transaction(struct scanner s);

@@ -68,7 +68,6 @@ static int take_columns(struct statement *s, struct answer *a, struct failure *f
     s->column_count = a->column_count;
     s->has_columns = true;
     a->columns = NULL;
-    a->column_count = 0;
     return SQLITE_OK;
 }
 
@@ -76,8 +75,12 @@ void statement_describe(struct statement *s) {
     if (s->described || s->unheard.code) return;
     struct answer a = {0};
     struct request r = {.type = REQUEST_DESCRIBE, .sql = s->sql, .kind = s->kind};
-    s->described = !connection_send(s->connection, &r, &a, &s->unheard) &&
-                   (s->running || !take_columns(s, &a, &s->unheard));
+    struct descriptions *known = &s->connection->descriptions;
+    s->presumed = s->kind == SQL_QUERY && descriptions_find(known, s->sql, &a);
+    if (!s->presumed && !connection_send(s->connection, &r, &a, &s->unheard) &&
+        s->kind == SQL_QUERY)
+        descriptions_add(known, s->sql, &a);
+    s->described = !s->unheard.code && (s->running || !take_columns(s, &a, &s->unheard));
     s->read_only = s->described && a.read_only;
     answer_free(&a);
     if (s->unheard.code) connection_raise(s->connection, &s->unheard);
@@ -85,7 +88,8 @@ void statement_describe(struct statement *s) {
 
 static void stop(struct statement *s) {
     REAL(reset)(s->row);
-    spool_free(&s->rows);
+    session_drop(&s->connection->session, &s->answer);
+    s->rows_read = 0;
     if (!s->running) return;
     s->running = false;
     s->connection->running--;
@@ -108,8 +112,8 @@ static void destroy(struct statement *s) {
     free(s);
 }
 
-// Programs prepare a plain SELECT to learn whether a table exists. So that alone is checked now, if
-// check is set, and any other statement's errors come with its first step.
+// Programs prepare SELECT * FROM t to learn whether a table exists. So that alone is checked now,
+// if check is set, and any other statement's errors come with its first step.
 static int compile(struct statement *s, bool check, struct failure *f) {
     struct connection *c = s->connection;
     if (!s->sql) return fail_locally(f, SQLITE_NOMEM);
@@ -126,8 +130,7 @@ static int compile(struct statement *s, bool check, struct failure *f) {
                     rc == SQLITE_NOMEM ? sqlite3_errstr(rc) : sqlite3_errmsg(c->shadow));
     s->entry.handle = s->handle;
     if (!registry_add(&s->entry)) return fail_locally(f, SQLITE_NOMEM);
-    if (check && s->kind == SQL_QUERY && !sqlite3_bind_parameter_count(s->handle))
-        statement_describe(s);
+    if (check && sql_selects_whole_table((struct scanner){s->sql, size})) statement_describe(s);
     return s->unheard.code ? fail(f, s->unheard.code, "%s", s->unheard.message) : SQLITE_OK;
 }
 
@@ -192,10 +195,20 @@ int sqlite3_prepare_v3(sqlite3 *db, const char *sql, int size, unsigned flags,
              : REAL(prepare_v3)(db, sql, size, flags, handle, tail);
 }
 
+// The program may read the rows by the columns that it was told.
+static int check_presumed(struct statement *s, struct failure *f) {
+    if (!s->presumed || same_columns(s, &s->answer)) {
+        s->presumed = false;
+        return SQLITE_OK;
+    }
+    descriptions_clear(&s->connection->descriptions);
+    return fail(f, SQLITE_SCHEMA,
+                "paddock: the schema has changed this query's columns. Prepare it again");
+}
+
 static int run(struct statement *s) {
     struct connection *c = s->connection;
     struct failure *f = &s->failure;
-    struct answer a = {0};
     struct request r = {.type = REQUEST_RUN, .sql = s->sql, .kind = s->kind};
     r.argument_count = sqlite3_bind_parameter_count(s->handle);
     r.arguments = calloc((size_t)r.argument_count + 1, sizeof(sqlite3_value *));
@@ -207,12 +220,9 @@ static int run(struct statement *s) {
     int rc = parameters_read(c, s->handle, s->sql, r.arguments);
     if (rc) {
         fail_locally(f, rc);
-    } else if (!connection_send(c, &r, &a, f) && !take_columns(s, &a, f)) {
-        s->rows = a.rows;
-        s->rows_left = a.row_count;
-        a.rows = (struct spool){0};
+    } else if (!connection_send(c, &r, &s->answer, f) && !check_presumed(s, f)) {
+        take_columns(s, &s->answer, f);
     }
-    answer_free(&a);
     for (int i = 0; i < r.argument_count; i++) sqlite3_value_free(r.arguments[i]);
     free(r.arguments);
     return f->code;
@@ -220,13 +230,13 @@ static int run(struct statement *s) {
 
 static int load_value(struct statement *s, int number) {
     struct cell cell;
-    if (!spool_read(&s->rows, &cell, sizeof cell)) return SQLITE_IOERR;
+    if (!spool_read(&s->answer.rows, &cell, sizeof cell)) return SQLITE_IOERR;
     if (cell.type == SQLITE_NULL) return sqlite3_bind_null(s->row, number);
     if (cell.type == SQLITE_INTEGER) return sqlite3_bind_int64(s->row, number, cell.integer);
     if (cell.type == SQLITE_FLOAT) return sqlite3_bind_double(s->row, number, cell.real);
     char *bytes = malloc((size_t)cell.size + 1);
     if (!bytes) return SQLITE_NOMEM;
-    if (!spool_read(&s->rows, bytes, (size_t)cell.size)) {
+    if (!spool_read(&s->answer.rows, bytes, (size_t)cell.size)) {
         free(bytes);
         return SQLITE_IOERR;
     }
@@ -240,8 +250,17 @@ static int load_row(struct statement *s) {
     REAL(reset)(s->row);
     for (int i = 1; !rc && i <= s->column_count; i++) rc = load_value(s, i);
     if (!rc) rc = connection_step(s->connection, s->row);
-    s->rows_left--;
+    s->rows_read++;
     return rc == SQLITE_ROW ? SQLITE_OK : fail_locally(&s->failure, rc);
+}
+
+// Says whether there is another row. If not, it notes any failure that has ended the result.
+static bool await_row(struct statement *s) {
+    struct answer *a = &s->answer;
+    session_await_row(&s->connection->session, a, s->rows_read);
+    if (s->rows_read < a->row_count) return true;
+    if (a->late.code) fail(&s->failure, a->late.code, "%s", a->late.message);
+    return false;
 }
 
 static int step(struct statement *s) {
@@ -251,7 +270,7 @@ static int step(struct statement *s) {
         s->unheard = (struct failure){0};
         if (!s->failure.code) run(s);
     }
-    if (!s->failure.code && s->rows_left && !load_row(s)) {
+    if (!s->failure.code && await_row(s) && !load_row(s)) {
         connection_trace(s->connection, SQLITE_TRACE_ROW, s->handle, NULL);
         return SQLITE_ROW;
     }

@@ -1,5 +1,6 @@
 // A statement of a tenant. Its first step runs it at the server and takes the whole result, so
-// statements may interleave, and a request can be sent again whenever it fails.
+// a request can be sent again whenever it fails. Only one that is too large for that comes as it is
+// read.
 #pragma once
 
 #include "connection.h"
@@ -20,10 +21,11 @@ struct statement {
     int column_count;
     bool has_columns;
     bool described, read_only;
+    bool presumed; // the columns are those of an earlier statement with its text
 
     bool running;
-    struct spool rows;
-    long long rows_left, started_ns;
+    struct answer answer; // while it is running
+    long long rows_read, started_ns;
 
     struct failure failure; // of the last step, until a reset
     struct failure unheard; // of a description, which the next step reports

@@ -3,6 +3,7 @@ package test
 import (
 	"bytes"
 	"encoding/pem"
+	"fmt"
 	"io"
 	"log"
 	"net/http"
@@ -125,14 +126,15 @@ func TestAConnectionInDoubtGoesNoFurther(t *testing.T) {
 	matches(t, got, `^.*line 1: .*cut short.*\n.*line 4: .*cut short.*\n.*line 5: .*will never commit.*$`)
 	r.want("SELECT group_concat(a) FROM t", "1,3")
 
-	// Nor does a cursor, whose lines are each whole.
+	// A cursor, whose lines are each whole, gives its rows and then the error.
 	_, err := r.admin.SetLimits(r.Context(), "acme", api.Limits{ResultBytes: 1 << 20})
 	must(t, err)
 	got = r.shell(r.through(func(w http.ResponseWriter, _, answer []byte) {
 		before, _, _ := bytes.Cut(answer, []byte(`{"type":"step_end"`))
 		_, _ = w.Write(before)
 	}), "WITH n(i) AS (VALUES (1) UNION SELECT i + 1 FROM n LIMIT 100000) SELECT i FROM n;")
-	matches(t, got, `^.*line 1: .*cut short.*$`)
+	matches(t, got, `(?m)^1\n2$`)
+	matches(t, got, `line 1: .*cut short after 100000 rows`)
 
 	// A write that brings its BEGIN can't have committed.
 	got = r.shell(r.through(on("(5)", endEarly)), "BEGIN;", "INSERT INTO t VALUES (5);", "COMMIT;")
@@ -207,11 +209,52 @@ func TestAStatementTakesOneRoundTrip(t *testing.T) {
 		"assert db.execute('INSERT INTO t VALUES (?)', [5]).lastrowid == 1", // with a BEGIN
 		"db.commit()",
 		"assert db.execute('SELECT * FROM t WHERE a = ?', [5]).fetchall() == [(5,)]",
+		"assert db.execute('SELECT count(*) FROM t').fetchall() == [(1,)]",
 		"db.executescript('BEGIN; COMMIT')", // which needs no server
 		"db.close()",
 	}, "\n"), name))
-	if n := requests.Load(); n != 4 {
-		t.Errorf("four statements and a BEGIN took %d requests", n)
+	if n := requests.Load(); n != 5 {
+		t.Errorf("five statements and a BEGIN took %d requests", n)
+	}
+}
+
+func TestAQueryIsDescribedOnlyOnce(t *testing.T) {
+	r := newRig(t, sanitized)
+	var described atomic.Int64
+	s := r.gateway(func(w http.ResponseWriter, request, answer []byte) {
+		described.Add(int64(bytes.Count(request, []byte(`"describe"`))))
+		pass(w, request, answer)
+	})
+	s.Start()
+	behind := *r
+	behind.proxy = s.URL
+	behind.runC("described")
+	if n := described.Load(); n != 6 {
+		t.Errorf("it asked for %d descriptions", n)
+	}
+}
+
+func TestAnyFramingOfAnAnswerIsRead(t *testing.T) {
+	r := newRig(t)
+	raw := func(format string) fault {
+		return func(w http.ResponseWriter, _, answer []byte) {
+			conn, _, _ := http.NewResponseController(w).Hijack()
+			defer conn.Close()
+			for _, b := range fmt.Appendf(nil, format, len(answer), answer) {
+				_, _ = conn.Write([]byte{b})
+			}
+		}
+	}
+	const read, refused = `^1\n2$`, `^.*line 1: .*no answer.*\n.*line 2: .*no answer.*$`
+	for format, want := range map[string]string{
+		"HTTP/1.0 200 OK\r\nX: %d\r\n\r\n%s": read,
+		"HTTP/1.1 103 Early Hints\r\nContent-Length: 1\r\n\r\nHTTP/1.1 200 OK\r\nconnection: Close\r\ncontent-length:%d \r\n\r\n%s": read,
+		"HTTP/1.1 200\nTransfer-Encoding: Chunked\nX: " + strings.Repeat("x", 200) + "\n\n%X;a=b\r\n%s\r\n0\r\nX: y\r\n\r\n":        read,
+		"HTTP/1.1 200 OK\r\nContent-Length: 1\r\nContent-Length: %d\r\n\r\n%s":                                                      refused,
+		"HTTP/1.1 200 OK\r\nTransfer-Encoding: gzip\r\nX: %d\r\n\r\n%s":                                                             refused,
+		"SSH-2.0 %d\r\n%s": refused,
+	} {
+		matches(t, r.shell(r.through(raw(format)), "SELECT 1;", "SELECT 2;"), want)
 	}
 }
 
@@ -222,6 +265,10 @@ func TestTLSChecksTheCertificate(t *testing.T) {
 	r.write("ca.pem", string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: s.Certificate().Raw})))
 	name := nameAt(s.URL) + "?tls=1"
 	matches(t, r.shell(name+"&ca_file=ca.pem", "SELECT 42;"), `^42$`)
+	long := strings.Repeat("x", 10<<20)
+	if got := r.shell(name+"&ca_file=ca.pem", "SELECT '"+long+"' AS a;", "SELECT 1;"); got != long+"\n1" {
+		t.Errorf("a long text came back as %d bytes: %.200s", len(got), got)
+	}
 	matches(t, r.shell(name, "SELECT 42;"), `certificate problem`)
 	matches(t, r.shell(strings.Replace(name, "127.0.0.1", "localhost", 1)+"&ca_file=ca.pem", "SELECT 42;"), `subject name`)
 }

@@ -89,6 +89,26 @@ class Tenant(unittest.TestCase):
         self.wait(child)
         self.assertLess(resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - before, 16 << 10)
 
+    def test_a_result_beyond_the_limit_comes_as_it_is_read(self) -> None:
+        os.environ["TMPDIR"] = "absent"
+        self.addCleanup(os.environ.pop, "TMPDIR")
+        endless = "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT i, printf('%.1000c', 'x') FROM n"
+        for begin in "", "BEGIN; SELECT * FROM t":
+            self.db.executescript(begin)
+            rows = self.db.execute(endless)
+            self.assertTrue(all(row == (i, "x" * 1000) for i, row in zip(range(1, 50001), rows, strict=False)))
+            self.wait(fork(lambda rows=rows: self.assertRaisesRegex(sqlite3.OperationalError, "parent", list, rows)))  # type: ignore[misc]
+            rows.close()
+            with self.db:
+                self.db.execute("INSERT INTO t VALUES (?)", [begin])
+        self.assertEqual(self.count(), 2)
+
+    def test_such_a_result_may_fail_after_its_first_rows(self) -> None:
+        rows = self.db.execute("SELECT zeroblob(1000), abs(iif(value < 40000, 0, -1 << 63)) FROM generate_series(1, 50000)")
+        self.assertEqual(next(rows), (bytes(1000), 0))
+        self.assertRaisesRegex(sqlite3.OperationalError, "overflow", list, rows)
+        self.assertEqual(self.db.execute("SELECT 1").fetchall(), [(1,)])
+
     def test_a_result_may_pass_the_limit_until_its_transaction_writes(self) -> None:
         self.db.executescript("CREATE TEMP TABLE sizes AS SELECT 1000000 AS size FROM generate_series(1, 40); BEGIN")
         query = "SELECT zeroblob(size + ?) FROM sizes"

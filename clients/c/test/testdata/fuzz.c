@@ -4,6 +4,7 @@
 
 #include "check.h"
 #include "parameters.h"
+#include "response.h"
 #include "text.h"
 
 // An answer that is accepted has whole rows, however it was split.
@@ -21,6 +22,18 @@ static long long read_answer(const char *data, size_t size, size_t split) {
     long long rows = ok ? a.row_count : -1;
     answer_free(&a);
     return rows;
+}
+
+// However a response is split, it has the same status, end and rows.
+static long long read_response(const char *data, size_t size, size_t split) {
+    struct response r = {0};
+    struct answer a = {0};
+    bool ok = response_feed(&r, data, split, &a) &&
+              response_feed(&r, data + split, size - split, &a) && r.part >= PART_UNTIL_CLOSE &&
+              answer_end(&a);
+    long long seen = ok ? (r.status + a.row_count) * 4 + (r.part == PART_END) * 2LL + r.closes : -1;
+    answer_free(&a);
+    return seen;
 }
 
 static int only_compile(void *unused, int action, const char *a, const char *b, const char *c,
@@ -44,7 +57,8 @@ static void read_sql(const char *sql) {
     enum sql_kind kind = sql_classify(whole);
     bool gives_rows = sql_may_give_rows(whole, kind);
     (void)(sql_calls(whole, "a", 1) + sql_collates(whole, "a") + sql_begins_deferred(whole) +
-           sql_ends_transaction(whole));
+           sql_ends_transaction(whole) + sql_selects_whole_table(whole) +
+           sql_may_select_all(whole));
     sqlite3_free(sql_mark_patterns(whole));
 
     sqlite3_stmt *real = NULL, *ours = NULL;
@@ -68,7 +82,9 @@ static void read_name(const char *text) {
     struct failure f = {0};
     const char *rest = name_find(text);
     if (!rest) return;
-    CHECK(name_parse(&n, rest, &f) || (!strpbrk(n.url, " ?#\r\n") && !strpbrk(n.token, "\r\n")));
+    CHECK(name_parse(&n, rest, &f) ||
+          (!strpbrk(n.url, " ?#\r\n") && !strpbrk(n.tenant, " ?#/\r\n") &&
+           !strpbrk(n.token, "\r\n")));
     name_leaves_to_server(&n, "a");
     name_free(&n);
     failure_clear(&f);
@@ -80,6 +96,7 @@ int LLVMFuzzerTestOneInput(const char *data, size_t size) {
     char *text = strndup(data, size);
     checking = text;
     CHECK(read_answer(data, size, 0) == read_answer(data, size, size / 2));
+    CHECK(read_response(data, size, 0) == read_response(data, size, size / 2));
     read_sql(text);
     read_name(text);
     unsigned char *copy = malloc(size * 4 / 3 + 1);
