@@ -104,3 +104,32 @@ type Settings struct {
 type StoreGroup struct {
 	Stores []string `json:"stores"`
 }
+
+// The states of a group of stores.
+const (
+	GroupServing  = "serving"
+	GroupMoving   = "moving" // it is gaining or losing tenants
+	GroupDraining = "draining"
+	GroupDrained  = "drained"
+)
+
+// StoreGroupInfo describes one group. Tenants are divided evenly among 4,096 slots.
+type StoreGroupInfo struct {
+	Stores      []string `json:"stores"`
+	State       string   `json:"state"`
+	Weight      int      `json:"weight"`
+	Slots       int      `json:"slots"`
+	TargetSlots int      `json:"target_slots"` // that it will have once all moves are done
+	UsedBytes   int64    `json:"used_bytes"`   // on each store that holds files
+	FreeBytes   int64    `json:"free_bytes"`   // on the fullest of those
+}
+
+// StoreGroupList is the answer to GET /v1/store-groups.
+type StoreGroupList struct {
+	Groups []StoreGroupInfo `json:"groups"`
+}
+
+// StoreGroupWeight is the body of PUT /v1/store-groups/{store}/weight.
+type StoreGroupWeight struct {
+	Weight int `json:"weight"`
+}

@@ -135,3 +135,34 @@ func (c *Client) SetSettings(ctx context.Context, settings api.Settings) error {
 func (c *Client) AddStoreGroup(ctx context.Context, stores []string) error {
 	return c.Call(ctx, http.MethodPost, "/v1/store-groups", api.StoreGroup{Stores: stores}, nil)
 }
+
+// StoreGroups lists the groups of stores.
+func (c *Client) StoreGroups(ctx context.Context) ([]api.StoreGroupInfo, error) {
+	var list api.StoreGroupList
+	err := c.Call(ctx, http.MethodGet, "/v1/store-groups", nil, &list)
+	return list.Groups, err
+}
+
+func storeGroupPath(store, action string) string {
+	return "/v1/store-groups/" + url.PathEscape(store) + "/" + action
+}
+
+// WeighStoreGroup gives the group of a store a share of the tenants, in proportion to a weight. They move in the background.
+func (c *Client) WeighStoreGroup(ctx context.Context, store string, weight int) error {
+	return c.Call(ctx, http.MethodPut, storeGroupPath(store, "weight"), api.StoreGroupWeight{Weight: weight}, nil)
+}
+
+// DrainStoreGroup begins to move all tenants out of the group of a store. [Client.StoreGroups] says when that is done.
+func (c *Client) DrainStoreGroup(ctx context.Context, store string) error {
+	return c.Call(ctx, http.MethodPost, storeGroupPath(store, "drain"), nil, nil)
+}
+
+// UndrainStoreGroup gives the group of a store the weight that it had before its drain.
+func (c *Client) UndrainStoreGroup(ctx context.Context, store string) error {
+	return c.Call(ctx, http.MethodDelete, storeGroupPath(store, "drain"), nil, nil)
+}
+
+// RemoveStoreGroup takes the group of a store out of the cluster for good. It fails unless the group is drained.
+func (c *Client) RemoveStoreGroup(ctx context.Context, store string) error {
+	return c.Call(ctx, http.MethodPost, storeGroupPath(store, "remove"), nil, nil)
+}

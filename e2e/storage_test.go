@@ -109,6 +109,57 @@ func TestAStoreGroupJoinsUnderLoad(t *testing.T) {
 	s.checkCounters(tokens, counts)
 }
 
+func TestAStoreGroupIsWeighedDrainedAndRemovedUnderLoad(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Stores: 6})
+	run := func(succeeds bool, want string, args ...string) {
+		t.Helper()
+		cmd := exec.Command(devtest.Binary(t), append([]string{"store-group"}, args...)...)
+		cmd.Env = append(os.Environ(), "PADDOCK_URL="+s.url(), "PADDOCK_TOKEN="+s.AdminToken)
+		if out, err := cmd.CombinedOutput(); (err == nil) != succeeds || !strings.Contains(string(out), want) {
+			t.Fatalf("%q: %v: %s", args, err, out)
+		}
+	}
+	tokens := s.counters(24)
+	for name := range tokens {
+		s.admin("PUT /v1/tenants/"+name+"/tags/before", "{}").is(http.StatusCreated)
+	}
+	stop := s.churn(tokens)
+	run(false, "no group has a store named", "drain", "worker-0")
+	run(false, "drain it", "weight", "store-3", "0")
+	run(false, "drain it first", "remove", "store-3")
+	run(true, "has the weight 300", "weight", "store-4", "300")
+	s.awaitStatus(true, `"problems":[]`)
+	run(true, "75.0%", "list")
+
+	run(true, "is drained", "drain", "store-0", "--wait")
+	run(false, "never removed", "remove", "store-0")
+	run(false, "no other group", "drain", "store-3")
+	run(true, "takes tenants again", "undrain", "store-0")
+	s.Node("store-0").Kill() // which would fetch the slots
+	run(true, "is being drained", "drain", "store-3")
+	s.start(s.Node("store-0"))
+	run(true, "is drained", "drain", "store-3", "--wait")
+	for range 2 {
+		run(true, "Removed the group", "remove", "store-3")
+	}
+	for _, store := range s.Role("store")[3:] {
+		store.Kill()
+	}
+	s.awaitStatus(true, `"problems":[]`)
+	if nodes := string(s.admin("GET /v1/nodes", "").body); strings.Contains(nodes, "store-3") {
+		t.Errorf("the nodes are %s", nodes)
+	}
+	counts := stop()
+	s.Nodes = slices.DeleteFunc(s.Nodes, func(n *devcluster.Node) bool { return n.Role == "store" && n.Name >= "store-3" })
+	s.forgetAllButStorage()
+	s.checkCounters(tokens, counts)
+	for name := range tokens {
+		s.admin("POST /v1/tenants/"+name+"/fork", `{"name": "`+name+`-then", "at_tag": "before"}`).is(http.StatusCreated)
+	}
+}
+
 func TestEveryStoreIsReplacedAtANewAddress(t *testing.T) {
 	devtest.Long(t)
 	t.Parallel()

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -177,6 +178,26 @@ func TestStormsAndBlackouts(t *testing.T) {
 	}
 	if tr.keptEveryPromise().Shared == 0 {
 		t.Error("no request went on a shared connection")
+	}
+}
+
+func TestGroupsOfStoresAreDrainedAndRemovedUnderFaults(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	cluster := restless(3)
+	cluster.Coordinators, cluster.Stores, cluster.UnusedStores = 1, 6, true
+	tr := startTrial(t, verify.Config{Tenants: 9, Episodes: 1, Cluster: cluster})
+	tr.Start(lightTraffic)
+	tr.check(tr.n.Run(t.Context(), nemesis.Schedule{
+		Seed: 1, Kinds: []string{"kill", "lost-packs"}, Roles: []string{"store"}, For: 20 * time.Second, Longest: time.Second, Drains: true,
+	}))
+	tr.Pause(3 * time.Second) // without the group
+	var kinds []string
+	for _, f := range tr.keptEveryPromise().Faults {
+		kinds = append(kinds, f.Kind)
+	}
+	if !slices.Contains(kinds, "weigh-stores") || !slices.Contains(kinds, "remove-stores") {
+		t.Errorf("the faults were %q", kinds)
 	}
 }
 

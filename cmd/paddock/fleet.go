@@ -43,6 +43,7 @@ It also keeps --storage, --group-size, --workers and each of the workers' flags,
 	workers := cmd.Flags().Int("workers", 1, "workers on each host that doesn't say")
 	cmd.Flags().StringVar(&options.Storage, "storage", "", "an s3://BUCKET/PREFIX URL to use in place of stores")
 	cmd.Flags().IntVar(&options.GroupSize, "group-size", 0, groupSizeHelp+" (default 3)")
+	removed := cmd.Flags().StringSlice("removed-group", nil, "a `STORE` of a group that store-group remove has taken out of the cluster; the plan leaves that group out")
 	unset := cmd.Flags().StringSlice("unset", nil, "workers' flags of the earlier plan to drop, such as idle-after")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if dash := cmd.ArgsLenAtDash(); dash != 1 && (dash != -1 || len(args) != 1) {
@@ -54,6 +55,9 @@ It also keeps --storage, --group-size, --workers and each of the workers' flags,
 		}
 		if options.WorkerArgs, err = mergeWorkerFlags(earlier.WorkerArgs, args[1:], *unset); err != nil {
 			return err
+		}
+		if options.Removed, err = earlier.Without(*removed); err != nil {
+			return fmt.Errorf("--removed-group: %w", err)
 		}
 		options.Storage, options.GroupSize = cmp.Or(options.Storage, earlier.Storage), cmp.Or(options.GroupSize, earlier.GroupSize)
 		if options.Storage != "" && !strings.HasPrefix(options.Storage, "s3://") {

@@ -80,6 +80,7 @@ Failing disks and clock jumps need a test build: go build -tags faults ./cmd/pad
 	f.IntVar(&o.Cluster.GroupSize, "group-size", 3, groupSizeHelp)
 	f.IntVar(&o.Cluster.CommitDisks, "commit-disks", 2, "how many disks a commit waits for: 2 or 3")
 	f.IntVar(&o.groups, "add-groups", 0, "how many further groups of stores to start, and to add during the faults")
+	f.BoolVar(&o.schedule.Drains, "drain-groups", false, "keep draining and weighing the groups of stores during the faults, and remove the last at the end; implies --add-groups 1")
 	f.StringArrayVar(&o.Cluster.WorkerArgs, "worker-arg", nil, "a flag for every worker, such as --worker-arg=--standbys=1")
 	f.StringVar(&o.Cluster.Storage, "storage", "", "an s3:// URL to use in place of stores")
 	f.StringVar(&o.URL, "url", "", "any worker of a cluster to join")
@@ -129,6 +130,9 @@ func (o *verifyOptions) complete() error {
 	}
 	if min(o.Episodes, o.schedule.Removals, o.groups) < 0 {
 		return errors.New("--episodes, --remove-workers and --add-groups can't be negative")
+	}
+	if o.schedule.Drains {
+		o.groups = max(o.groups, 1)
 	}
 	if o.schedule.Removals+o.groups > 0 && (o.URL != "" || o.faultsAre("none") || o.faultsAre("external")) || o.groups > 0 && o.Cluster.Storage != "" {
 		return errors.New("--remove-workers and --add-groups need a cluster that verify starts and harms itself, and --add-groups one with stores")

@@ -19,6 +19,7 @@ import (
 	"paddock/internal/storage"
 	"paddock/internal/storage/storagetest"
 	"paddock/internal/store/disk"
+	"paddock/internal/store/slots"
 )
 
 // These run three stores and their client in one process, on real sockets and a real disk.
@@ -125,22 +126,9 @@ func BenchmarkIdleTenants(b *testing.B) {
 	b.ReportMetric(float64(size)/float64(b.N), "table-B/tenant")
 
 	// While half of the slots move, one tenant after another opens.
-	began, longest := time.Now(), time.Duration(0)
+	began := time.Now()
 	must(b, r.AddGroup(b.Context(), second))
-	moving, stop := context.WithCancel(b.Context())
-	var opens sync.WaitGroup
-	opens.Go(func() {
-		for i := 0; moving.Err() == nil; i++ {
-			at := time.Now()
-			if err := r.open(b.Context(), i); err != nil {
-				b.Error(err)
-			}
-			longest = max(longest, time.Since(at))
-		}
-	})
-	r.awaitUp()
-	stop()
-	opens.Wait()
+	longest := r.longestOpenUntilUp()
 	b.ReportMetric(time.Since(began).Seconds(), "move-s")
 	b.ReportMetric(longest.Seconds(), "longest-open-in-move-s")
 
@@ -161,7 +149,9 @@ func BenchmarkRestart(b *testing.B) {
 			r.all(first, r.stop)
 			var filling sync.WaitGroup
 			for _, store := range first {
-				filling.Go(func() { r.inDirectory(store, func(d *disk.Disk) { plantTenants(b, d, b.N) }) })
+				filling.Go(func() {
+					r.inDirectory(store, func(d *disk.Disk) { plantTenants(b, d, b.N, func(string) bool { return true }) })
+				})
 			}
 			filling.Wait()
 			r.all(first, r.start)
@@ -180,12 +170,59 @@ func BenchmarkRestart(b *testing.B) {
 	}
 }
 
+// BenchmarkDrain drains a group that has half of b.N heads and files, while one tenant after another opens.
+func BenchmarkDrain(b *testing.B) {
+	r := newRig(b, first, second)
+	r.bind()
+	must(b, r.AddGroup(b.Context(), second))
+	r.awaitUp()
+	stores, m := slices.Concat(first, second), r.known.Load()
+	r.all(stores, r.stop)
+	var filling sync.WaitGroup
+	for _, store := range stores {
+		filling.Go(func() {
+			r.inDirectory(store, func(d *disk.Disk) {
+				plantTenants(b, d, b.N, func(name string) bool { return m.Serves(m.Group(store), slots.Of(name)) })
+			})
+		})
+	}
+	filling.Wait()
+	r.all(stores, r.start)
+	r.awaitUp()
+	began := time.Now()
+	must(b, r.WeighGroup(b.Context(), 1, 0))
+	b.ReportMetric(r.longestOpenUntilUp().Seconds(), "longest-open-s")
+	b.ReportMetric(time.Since(began).Seconds(), "drain-s")
+}
+
+// longestOpenUntilUp has one tenant after another open, until all slots have moved.
+func (r *rig) longestOpenUntilUp() (longest time.Duration) {
+	moving, stop := context.WithCancel(r.Context())
+	var opens sync.WaitGroup
+	opens.Go(func() {
+		for i := 0; moving.Err() == nil; i++ {
+			at := time.Now()
+			if err := r.open(r.Context(), i); err != nil {
+				r.Error(err)
+			}
+			longest = max(longest, time.Since(at))
+		}
+	})
+	r.awaitUp()
+	stop()
+	opens.Wait()
+	return longest
+}
+
 // plantTenants gives each a head and a file. Only one file in 64 has any bytes, to spare the disk.
-func plantTenants(b *testing.B, d *disk.Disk, tenants int) {
+func plantTenants(b *testing.B, d *disk.Disk, tenants int, wanted func(name string) bool) {
 	head := storagetest.Head(1, 0)
 	head.Members, head.Manifest = nil, storagetest.Bytes(100)
 	for i := range tenants {
 		name := fmt.Sprintf("firm-%08x", uint32(i)*2654435761)
+		if !wanted(name) {
+			continue
+		}
 		d.PutState(name, storage.State{}, storage.State{Promised: 1, Head: head})
 		d.Unindex(name, disk.LeaseValue(head))
 		var data []byte

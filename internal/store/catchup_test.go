@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -83,7 +84,8 @@ func (r *rig) deleteFiles(tenants int) {
 }
 
 func (r *rig) inDirectory(store string, use func(*disk.Disk)) {
-	d, err := disk.Open(r.path(store), "store "+store+" (group a,b,c; first group a,b,c)", slog.Default())
+	group := r.groups[slices.IndexFunc(r.groups, func(group []string) bool { return slices.Contains(group, store) })]
+	d, err := disk.Open(r.path(store), "store "+store+" (group "+strings.Join(group, ",")+"; first group a,b,c)", slog.Default())
 	must(r, err)
 	use(d)
 	must(r, errors.Join(d.Sync(), d.Close()))

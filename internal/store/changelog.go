@@ -81,7 +81,7 @@ func (n *node) logPage(q query, forPeer bool) (p page, _ error) {
 
 // keepLog begins the log once the cluster's level allows it, and drops the entries that all peers have taken.
 func (n *node) keepLog() {
-	trimmedAt := time.Now()
+	trimmedAt, indexed := time.Now(), false
 	for range pulse.Every(n.ctx, watchEvery) {
 		last, entries := n.disk.LogEnd()
 		n.metrics.logEntries.Set(float64(entries))
@@ -90,6 +90,8 @@ func (n *node) keepLog() {
 		case last.Start == 0 && n.Level.Now() >= level.Fourth:
 			n.disk.BeginLog()
 			n.reclaim() // which lists the packs' lengths
+		case last.Start != 0 && !indexed:
+			indexed = n.disk.IndexSlots(n.ctx) == nil
 		case time.Since(trimmedAt) >= trimEvery:
 			n.trimLog(last)
 			trimmedAt = time.Now()

@@ -38,11 +38,12 @@ type Client struct {
 
 // A connection is what a client shares with those that are made from it.
 type connection struct {
-	stores     *stores
-	first      []string
-	known      atomic.Pointer[knownMap]
-	refreshing singleflight.Group
-	crowd      crowd
+	stores      *stores
+	first       []string
+	known       atomic.Pointer[knownMap]
+	refreshing  singleflight.Group
+	refreshedAt atomic.Int64 // see [Client.refreshSoon]; by the transport's clock
+	crowd       crowd
 }
 
 var _ storage.Bindable = (*Client)(nil)
@@ -75,6 +76,8 @@ func (c *Client) retry(ctx context.Context, try func(context.Context, *slots.Map
 			if now, _ := c.refreshTogether(ctx); now != nil && now != known {
 				continue
 			}
+		} else if len(known.Groups) > 1 {
+			c.refreshSoon()
 		}
 		if !ctxtime.Sleep(ctx, retries.Pause(failures)) {
 			return fmt.Errorf("storage gave no answer (%s): %w", err.Error(), ctx.Err())

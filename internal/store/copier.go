@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
 	"paddock/internal/store/slots"
@@ -30,8 +31,10 @@ type copier struct {
 	*mover
 	source []string
 	batch  []int
-	copied sync.Map // the keys of the files that two stores of the new group have on disk
-	starts []uint64 // of the source's stores, when that was last looked up
+	// If the map is weighted, these are the leases of the maps that its own group's stores must have, and under the seal the source's (M7).
+	under, sealedAt lease.Number
+	copied          sync.Map // the keys of the files that two stores of the new group have on disk
+	starts          []uint64 // of the source's stores, when that was last looked up
 }
 
 // findCopied notes what earlier tries have brought, here or on another store. It may miss some. Peers drop
@@ -58,7 +61,7 @@ func (c *copier) findCopied(ctx context.Context) error {
 
 func (c *copier) findCopiedAt(ctx context.Context, peer string) {
 	last := disk.SlotPrefix(c.batch[len(c.batch)-1])
-	q := query{table: disk.Files, from: disk.SlotPrefix(c.batch[0]), to: last + "\xff", limit: pageRows, sealed: true}
+	q := query{table: disk.Files, from: disk.SlotPrefix(c.batch[0]), to: last + "\xff", limit: pageRows, sealed: true, under: c.under}
 	for q.from != "" {
 		short, cancel := context.WithTimeout(ctx, reportTimeout)
 		got := askPage(short, c.node.calls, peer, opScan, q) // after a failure it is the last, and empty
@@ -67,6 +70,7 @@ func (c *copier) findCopiedAt(ctx context.Context, peer string) {
 			_, own := c.node.disk.Stat(row.key)
 			if theirs, err := disk.DecodeFileInfo(row.value); own == nil && err == nil && theirs.DeletedAt == 0 {
 				c.copied.Store(row.key, nil)
+				c.node.disk.Relog(disk.Files, row.key) // the third store may have forgotten it
 			}
 		}
 		q.from = got.next
@@ -93,7 +97,7 @@ func (c *copier) run(ctx context.Context, sealed bool) error {
 	}
 	for _, slot := range c.batch {
 		q := prefixQuery(disk.Files, disk.SlotPrefix(slot), []int{slot})
-		q.sealed = sealed
+		q.sealed, q.under = sealed, c.sealedAt
 		listings.Go(func() error {
 			deleted := map[string][]string{}
 			err := c.client.eachFile(ctx, c.source, q, func(key string, info disk.FileInfo) {
@@ -114,7 +118,9 @@ func (c *copier) run(ctx context.Context, sealed bool) error {
 				}
 			})
 			for name, files := range deleted {
-				start(0, func() error { return c.node.files.delete(c.node.ctx, request{name: name, files: files, moving: true}) })
+				start(0, func() error {
+					return c.node.files.delete(c.node.ctx, request{name: name, files: files, moving: true, under: c.under})
+				})
 			}
 			return err
 		})
@@ -183,9 +189,12 @@ func (c *copier) copyFile(ctx context.Context, key string, size int64) error {
 	} else if err != nil {
 		return err
 	}
-	if err := c.node.files.put(c.node.ctx, movedFile(key, data)); err != nil {
+	q := movedFile(key, data)
+	q.under = c.under
+	if err := c.node.files.put(c.node.ctx, q); err != nil {
 		return err
 	}
+	c.node.disk.Relog(disk.Files, key) // this store may have had it, and a peer that has missed it not
 	c.copied.Store(key, nil)
 	return nil
 }

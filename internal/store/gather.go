@@ -19,7 +19,7 @@ func (n *node) gather(caller context.Context, q query) ([]byte, error) {
 	ctx, cancel := context.WithCancel(caller)
 	defer cancel()
 	defer context.AfterFunc(n.ctx, cancel)()
-	reseated := n.heads.reseated()
+	reseated, began := n.heads.reseated(), n.heads.table.place.Load()
 	own, err := n.scan(ctx, q, false, false)
 	if err != nil {
 		return nil, err
@@ -44,6 +44,9 @@ func (n *node) gather(caller context.Context, q query) ([]byte, error) {
 		if n.heads.reseated() != reseated {
 			return nil, fmt.Errorf("%w: one has caught up during a listing", errUnavailable)
 		}
+		if !n.heads.table.place.Load().sameStays(began, q.slots) {
+			return nil, errElsewhere
+		}
 		return pages, nil
 	}
 	for _, refusal := range []error{errElsewhere, storage.ErrUnlisted} {
@@ -65,7 +68,7 @@ func (n *node) whyBehind() error {
 
 // ownsFiles asks a quorum whether the slots of a listing of files have left the group, if the holders can't tell (V5).
 // A peer that asks for the page has done so.
-func (n *node) ownsFiles(q query, forPeer bool) error {
+func (n *node) ownsFiles(q query, own *place, forPeer bool) error {
 	if q.table != disk.Files || forPeer || n.holdersDecide() {
 		return nil
 	}
@@ -74,7 +77,7 @@ func (n *node) ownsFiles(q query, forPeer bool) error {
 		return err
 	}
 	m, err := decodeMap(state.Head, n.First)
-	if err == nil && slices.ContainsFunc(q.slots, func(slot int) bool { return m.Gone(m.Group(n.Group[0]), slot) }) {
+	if err == nil && slices.ContainsFunc(q.slots, func(slot int) bool { return m.Arrival(slot) > own.Arrival(slot) }) {
 		return errElsewhere
 	}
 	return err

@@ -76,6 +76,14 @@ func (c *Client) refreshTogether(ctx context.Context) (*knownMap, error) {
 	})
 }
 
+// refreshSoon follows a call that has failed, since its group may have been drained and stopped. The call doesn't wait for it.
+func (c *Client) refreshSoon() {
+	last, now := c.refreshedAt.Load(), int64(c.stores.peers.Now())
+	if (last == 0 || now-last >= int64(time.Second)) && c.refreshedAt.CompareAndSwap(last, now) {
+		go func() { _, _ = c.refreshTogether(context.Background()) }()
+	}
+}
+
 // updateMap changes the map at the first group, and returns the settled head.
 func (c *Client) updateMap(ctx context.Context, change func(*slots.Map) (*slots.Map, error)) (lease.Head, error) {
 	return storage.Update(ctx, &claimant{Client: c}, storage.SlotMapName, func(_ lease.Number, head lease.Head) (lease.Head, error) {
@@ -90,17 +98,21 @@ func (c *Client) updateMap(ctx context.Context, change func(*slots.Map) (*slots.
 	})
 }
 
+func (c *Client) currentMap(ctx context.Context) (known *knownMap, err error) {
+	err = c.retry(ctx, func(ctx context.Context, _ *slots.Map) (err error) {
+		known, err = c.refresh(ctx)
+		return err
+	})
+	return known, err
+}
+
 // ErrBadGroup means that stores can't be added as a group, as they are.
 var ErrBadGroup = errors.New("can't add the store group")
 
 // AddGroup records a new group of running stores, which then fetch their share of the slots
 // by themselves. Adding a group again changes nothing.
 func (c *Client) AddGroup(ctx context.Context, stores []string) error {
-	var known *knownMap
-	err := c.retry(ctx, func(ctx context.Context, _ *slots.Map) (err error) {
-		known, err = c.refresh(ctx)
-		return err
-	})
+	known, err := c.currentMap(ctx)
 	if err != nil {
 		return err
 	}
@@ -158,15 +170,19 @@ const (
 
 // NodeStatus describes one store. Storage is redundant when every store is Up.
 type NodeStatus struct {
-	Name    string
-	Group   int
-	State   string
-	Detail  string   // what is wrong, in plain words
-	Remedy  string   // for that, if waiting is none
-	LostOwn string   // describes the files of the audit log or of templates that have no sound copy
-	Awaited []string // the stores for whose directories its group waits (S4)
-	Slots   int      // that its group has
-	Owed    int      // that are still to move to its group
+	Name       string
+	Group      int
+	State      string
+	Detail     string   // what is wrong, in plain words
+	Remedy     string   // for that, if waiting is none
+	LostOwn    string   // describes the files of the audit log or of templates that have no sound copy
+	Awaited    []string // the stores for whose directories its group waits (S4)
+	Slots      int      // that its group has
+	Owed       int      // that are still to move to its group
+	Share      int      // that its group will have once all moves are done
+	Weight     int      // its group's
+	Vacated    bool     // its group is drained, and it has forgotten all that it had
+	Used, Free int64    // bytes
 
 	Unwitnessed   string   // why a crash would leave it with no proof of its disk
 	LostTemplates []string // the names in storage of those templates
@@ -189,11 +205,16 @@ func (c *Client) statusWithin(ctx context.Context, patience time.Duration) ([]No
 	groups := make([][]NodeStatus, len(m.Groups))
 	var asking sync.WaitGroup
 	for g, holders := range m.Groups {
-		asking.Go(func() {
-			groups[g] = c.askGroup(short, holders, NodeStatus{Group: g, State: Up, Slots: len(m.Owned(g)), Owed: len(m.Owed(g)) + len(m.Arriving(g))})
-		})
+		if m.Removed(g) {
+			continue
+		}
+		common := NodeStatus{Group: g, State: Up, Slots: len(m.Owned(g)), Owed: len(m.Owed(g)) + len(m.Arriving(g)), Share: len(m.Share(g)), Weight: m.Weight(g)}
+		asking.Go(func() { groups[g] = c.askGroup(short, holders, common) })
 	}
 	asking.Wait()
+	for _, change := range m.Changes { // their tenants live on in other groups
+		groups[0][0].Losses += change.Losses
+	}
 	return slices.Concat(groups...), ctx.Err()
 }
 
@@ -222,6 +243,9 @@ func (c *Client) askGroup(ctx context.Context, holders []string, common NodeStat
 
 // with adds a store's report, which is nil if it gave none.
 func (s NodeStatus) with(r *report) NodeStatus {
+	if r != nil {
+		s.Vacated, s.Used, s.Free = r.Vacated, r.Used, r.Free
+	}
 	switch {
 	case r == nil:
 		s.State, s.Detail = Down, "doesn't answer"

@@ -165,9 +165,9 @@ func (h *heads) awaitScan(ctx context.Context, peer int) bool {
 	return true
 }
 
-// takeIn merges a peer's state of a name, and says whether there was room for that.
+// takeIn merges a peer's state of a name, unless that has left the group. It says whether there was room.
 func (h *heads) takeIn(name string, theirs storage.State) (taken bool) {
-	h.with(func(core *quorum.Store) { taken = core.TakeIn(name, theirs) })
+	h.with(func(core *quorum.Store) { taken = h.table.place.Load().gone(name) || core.TakeIn(name, theirs) })
 	return taken
 }
 
@@ -176,11 +176,14 @@ func (h *heads) reseated() (count uint64) {
 	return count
 }
 
-// forget drops a name that has left the group.
-func (h *heads) forget(name string) {
+// forget drops a name that has left the group by some map. It says whether that is still the store's.
+func (h *heads) forget(name string, by *place) (current bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.table.disk.ForgetState(name, h.table.Get(name))
+	if current = h.table.place.Load() == by; current {
+		h.table.disk.ForgetState(name, h.table.Get(name))
+	}
+	return current
 }
 
 // A table is the core's view of the disk.
@@ -195,7 +198,7 @@ type table struct {
 // A place is a store's own copy of the map, and its group in that map, or -1.
 type place struct {
 	*slots.Map
-	version  lease.Version
+	head     lease.Head
 	group    int
 	sealedAt time.Time   // when this store first saw the slots that are now arriving, if any are
 	durable  atomic.Bool // it is known to be on disk, and witnessed
@@ -210,13 +213,18 @@ func (p *place) sealedFor() time.Duration {
 
 func (p *place) gone(name string) bool { return p.Gone(p.group, slots.Of(name)) }
 
+// sameStays says whether none of the slots has moved since an earlier place. One that has may be back, and half forgotten (M10).
+func (p *place) sameStays(earlier *place, these []int) bool {
+	return p == earlier || !slices.ContainsFunc(these, func(slot int) bool { return p.Stay(slot) != earlier.Stay(slot) })
+}
+
 func (t *table) setPlace(head lease.Head) error {
 	m, err := decodeMap(head, t.first)
 	if err != nil {
-		t.place.Store(&place{Map: slots.First(t.first), version: head.Version, group: -1})
+		t.place.Store(&place{Map: slots.First(t.first), head: head, group: -1})
 		return err
 	}
-	next := &place{Map: m, version: head.Version, group: m.Group(t.holder)}
+	next := &place{Map: m, head: head, group: m.Group(t.holder)}
 	if arriving := m.Arriving(next.group); len(arriving) > 0 {
 		next.sealedAt = time.Now()
 		if old := t.place.Load(); old != nil && slices.Contains(old.Arriving(next.group), arriving[0]) {
@@ -252,6 +260,10 @@ func (t *table) Serves(name string) bool {
 	p := t.place.Load()
 	return name == storage.SlotMapName || strings.HasPrefix(name, storage.FilledPrefix) || p.Serves(p.group, slots.Of(name))
 }
+
+func (t *table) Stay(name string) uint16 { return t.place.Load().Stay(slots.Of(name)) }
+
+func (t *table) MapLease() lease.Number { return t.place.Load().head.Lease }
 
 func (t *table) Full() bool {
 	_, room := t.disk.Room()

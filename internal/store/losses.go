@@ -15,7 +15,9 @@ func (c *Client) Losses(ctx context.Context, name string, all bool) (map[int]uin
 	losses := map[int]uint64{}
 	return losses, c.retry(ctx, func(ctx context.Context, m *slots.Map) (err error) {
 		for group, holders := range m.Groups {
-			if err == nil && (all || group == int(m.Owner[slots.Of(name)])) {
+			if removal, removed := m.Removal(group); removed && all {
+				losses[group] = removal.Losses
+			} else if err == nil && (all || group == int(m.Owner[slots.Of(name)])) {
 				losses[group], err = c.lossesOf(ctx, holders)
 			}
 		}

@@ -9,6 +9,7 @@ type metrics struct {
 	calls                              [ops]prometheus.Counter
 	fenced, syncs, fullPasses          prometheus.Counter
 	fetched, damaged, lost, slotsMoved prometheus.Counter
+	sealed                             prometheus.Observer
 	catchingUp, growth, logEntries     prometheus.Gauge
 }
 
@@ -28,6 +29,9 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 		slotsMoved: counter("paddock_store_slots_moved_total", "Slots that this store brought over from another group."),
 		fullPasses: counter("paddock_store_full_passes_total", "Times that the store has compared all its heads and files with a peer's, since that peer's log of changes couldn't serve."),
 		logEntries: auto.NewGauge(prometheus.GaugeOpts{Name: "paddock_store_log_entries", Help: "Changes that the store remembers for peers that may have missed them."}),
+		sealed: auto.NewHistogram(prometheus.HistogramOpts{
+			Name: "paddock_store_sealed_seconds", Help: "How long each batch of slots that this store brought over was sealed.", Buckets: prometheus.ExponentialBuckets(0.125, 2, 8),
+		}),
 		growth:     auto.NewGauge(prometheus.GaugeOpts{Name: "paddock_store_files_growth", Help: "Files added since the store started, less those deleted."}),
 		catchingUp: auto.NewGauge(prometheus.GaugeOpts{Name: "paddock_store_catching_up", Help: "1 until the store has all its peers' heads and files."}),
 	}

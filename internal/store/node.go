@@ -7,13 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/health"
+	"paddock/internal/base/lease"
 	"paddock/internal/base/parallel"
 	"paddock/internal/base/voting"
 	"paddock/internal/storage"
@@ -43,6 +43,8 @@ type node struct {
 	mover      *mover
 	rebuilding bool // it started with no index, since the last one was damaged
 	caughtUp   atomic.Bool
+	forgetting sync.Mutex  // held while a file is forgotten, from the look at the map on
+	vacated    atomic.Bool // it has forgotten all that its group had
 	joining    sync.Mutex  // held while the directory becomes part of a storage
 	emptied    atomic.Bool // its group owns slots, and has only empty directories; void once it has joined a storage
 }
@@ -99,9 +101,7 @@ func (n *node) start(work *sync.WaitGroup) {
 		})
 		work.Go(func() { n.follow(l) })
 	}
-	if !slices.Equal(n.Group, n.First) {
-		work.Go(n.mover.run)
-	}
+	work.Go(n.mover.run)
 }
 
 func (n *node) serve(caller context.Context, from string, id storage.ID, q *request) ([]byte, error) {
@@ -177,13 +177,9 @@ func (n *node) dispatch(caller context.Context, from string, q *request) ([]byte
 		}
 		return n.gather(caller, q.query)
 	case opCopy:
-		if err := n.files.keep(q.key(), q.data, q.unhurried); err != nil {
-			return nil, err
-		}
-		return nil, n.second(q)
+		return nil, n.second(q, func() error { return n.files.keep(q.key(), q.data, q.unhurried) })
 	case opErase:
-		n.files.erase(q.name, q.files)
-		return nil, n.second(q)
+		return nil, n.second(q, func() error { n.files.erase(q.name, q.files); return nil })
 	case opFetch:
 		return n.fetch(q.key(), n.seated.Load())
 	case opHandOver:
@@ -209,6 +205,7 @@ func (n *node) head(q *request) (storage.State, error) {
 // fenced changes files if this store lets the caller's lease. It looks again afterwards: if the slot
 // was sealed meanwhile, its new group may have missed the change (M2).
 func (n *node) fenced(q *request, change func() error) error {
+	q.stay = n.currentPlace().Stay(slots.Of(q.name))
 	if err := n.lets(q); err != nil {
 		return err
 	}
@@ -218,23 +215,53 @@ func (n *node) fenced(q *request, change func() error) error {
 	if n.holdersDecide() {
 		return n.lets(q)
 	}
-	return n.heads.admit(n.ctx, quorum.Read, q.name, q.lease)
+	return cmp.Or(n.heads.admit(n.ctx, quorum.Read, q.name, q.lease), n.stays(q))
 }
 
-// second syncs a peer's change, and says whether this store confirms it. The change stays even if the
+// second makes and syncs a peer's change, and says whether this store confirms it. The change stays even if the
 // lease is stale: the peer has made it, so a refusal would only leave it to a pass over all its files.
-func (n *node) second(q *request) error {
+func (n *node) second(q *request, change func() error) error {
+	if err := n.hasMap(q.under); err != nil {
+		return err
+	}
+	before := n.stays(q) // or the store might forget the change, and then hear that the slot is back
+	if err := change(); err != nil {
+		return err
+	}
 	if err := n.files.sync(q); err != nil {
 		return err
 	}
-	return n.lets(q)
+	return cmp.Or(n.lets(q), before)
+}
+
+// currentPlace returns the store's map. From then on it forgets no file by an earlier one.
+func (n *node) currentPlace() *place {
+	n.forgetting.Lock()
+	defer n.forgetting.Unlock()
+	return n.heads.table.place.Load()
+}
+
+// hasMap is M7.
+func (n *node) hasMap(under lease.Number) error {
+	if under != 0 && n.currentPlace().head.Lease < under {
+		return fmt.Errorf("%w: it has not heard of that move", errUnavailable)
+	}
+	return nil
+}
+
+// stays is M10.
+func (n *node) stays(q *request) error {
+	if !q.moving && n.currentPlace().Stay(slots.Of(q.name)) != q.stay {
+		return errElsewhere
+	}
+	return nil
 }
 
 func (n *node) lets(q *request) error {
 	if q.moving {
 		return nil
 	}
-	return n.heads.admit(n.ctx, quorum.Look, q.name, q.lease)
+	return cmp.Or(n.heads.admit(n.ctx, quorum.Look, q.name, q.lease), n.stays(q))
 }
 
 // read serves a file whether or not the store has caught up, since files never change. What it
@@ -274,6 +301,9 @@ func (n *node) scan(caller context.Context, q query, forPeer, evenBehind bool) (
 	if q.table == disk.Log {
 		return n.logPage(q, forPeer)
 	}
+	if err := n.hasMap(q.under); err != nil {
+		return page{}, err
+	}
 	if forPeer && len(q.slots) == 0 && n.seated.Load() {
 		p := n.page(q)
 		if q.sealed {
@@ -287,7 +317,8 @@ func (n *node) scan(caller context.Context, q query, forPeer, evenBehind bool) (
 	case q.table == disk.Files && !evenBehind && !q.atHand && !n.hasAllFiles():
 		return page{}, n.whyBehind()
 	}
-	if err := cmp.Or(n.holds(q), n.ownsFiles(q, forPeer)); err != nil {
+	began := n.heads.table.place.Load()
+	if err := cmp.Or(n.holds(q, began), n.ownsFiles(q, began, forPeer)); err != nil {
 		return page{}, err
 	}
 	var wanted [slots.Count]bool
@@ -295,20 +326,26 @@ func (n *node) scan(caller context.Context, q query, forPeer, evenBehind bool) (
 		wanted[slot] = true
 	}
 	rows := n.disk.Scan(q.table, q.from)
+	if q.table == disk.Heads && (q.sealed || len(q.slots) == 1) {
+		rows = n.disk.HeadsIn(q.slots, q.from)
+	}
 	if q.within > 0 {
 		if rows = n.disk.Changed(time.Now().Add(-q.within), q.from); rows == nil {
 			return page{}, fmt.Errorf("%w: it doesn't remember which heads changed so long ago", errUnavailable)
 		}
 	}
 	p := q.page(rows, func(key string) bool { return wanted[slots.Of(q.table.Name(key))] })
-	if err := n.holds(q); err != nil || q.table != disk.Heads && q.table != disk.Leases { // slots that have left meanwhile may be half forgotten
+	if err := n.holds(q, began); err != nil || q.table != disk.Heads && q.table != disk.Leases { // slots that have left meanwhile may be half forgotten
 		return p, err
 	}
 	return p, n.awaitDisk(caller) // a listing may take them for settled (S3)
 }
 
-func (n *node) holds(q query) error {
+func (n *node) holds(q query, since *place) error {
 	place := n.heads.table.place.Load()
+	if !place.sameStays(since, q.slots) {
+		return errElsewhere
+	}
 	for _, slot := range q.slots {
 		if int(place.Owner[slot]) != place.group {
 			return errElsewhere

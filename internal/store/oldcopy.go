@@ -11,16 +11,19 @@ import (
 	"paddock/internal/base/parallel"
 	"paddock/internal/storage"
 	"paddock/internal/store/quorum"
+	"paddock/internal/store/slots"
 )
 
 var errUnfilled = errors.New("the group has not noted that it has all of a slot")
 
 func filledName(slot int) string { return storage.FilledPrefix + strconv.Itoa(slot) }
 
+func filledVersion(stay uint16) lease.Version { return lease.Version{Lease: 1, Seq: uint64(stay)} }
+
 // noteFilled comes between M2 and M3. The seal alone wouldn't tell a copy from before M2 from a group that missed the end of M3.
-func (m *mover) noteFilled(ctx context.Context, batch []int) error {
-	filled := storage.State{Promised: 1, Head: lease.Head{Version: lease.Version{Lease: 1}}}
+func (m *mover) noteFilled(ctx context.Context, sealed *slots.Map, batch []int) error {
 	return parallel.Try(ctx, slotsAtOnce, batch, func(ctx context.Context, slot int) error {
+		filled := storage.State{Promised: 1, Head: lease.Head{Version: filledVersion(sealed.NextStay(slot))}}
 		_, err := m.node.heads.call(ctx, quorum.Request{Op: quorum.Adopt, Name: filledName(slot), State: filled})
 		return err
 	})
@@ -43,7 +46,7 @@ func (m *mover) judgeAge(ctx context.Context, now *knownMap, group int) error {
 	}
 	err = parallel.Try(ctx, slotsAtOnce, olddisk.Arrived(own, now.Map, group), func(ctx context.Context, slot int) error {
 		state, err := heads.call(ctx, quorum.Request{Op: quorum.Read, Name: filledName(slot)})
-		if err == nil && state.Head.Lease == 0 {
+		if err == nil && state.Head.Compare(filledVersion(now.Stay(slot))) < 0 {
 			return errUnfilled
 		}
 		return err

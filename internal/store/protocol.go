@@ -20,6 +20,7 @@ import (
 
 const (
 	protocolFormat = 1
+	weightedFormat = 2 // of a call about files that has a stay or a map to go by
 	maxName        = 120
 	maxHead        = 4 << 20
 )
@@ -58,9 +59,11 @@ type request struct {
 	query          query          // for the scans
 	name           string         // the rest is for calls about files
 	lease          lease.Number
-	unhurried      bool     // as in a quorum.Request
-	moving         bool     // the change comes from the slot's old group, and passed the fence there
-	files          []string // one, except for opDelete and opErase
+	unhurried      bool         // as in a quorum.Request
+	moving         bool         // the change comes from the slot's old group, and passed the fence there
+	under          lease.Number `leveltest:"zero"` // for such a change, as in a quorum.Request
+	stay           uint16       `leveltest:"zero"` // for any other, likewise
+	files          []string     // one, except for opDelete and opErase
 	offset, length int64
 	data           []byte
 	room           []byte  // memory for the reply; it isn't sent
@@ -75,6 +78,7 @@ type query struct {
 	limit    int
 	slots    []int
 	sealed   bool          // the slots must be sealed, so that the page is final. With no slots: it must be on disk
+	under    lease.Number  `leveltest:"zero"` // the store must have a map of this lease, or of a later one (M7)
 	atHand   bool          // for files, as in [storage.MayBeIncomplete]
 	within   time.Duration // for heads, as in [storage.Query.ChangedWithin]
 }
@@ -94,14 +98,17 @@ func (q *request) parts(rank pace.Rank) [][]byte {
 		for _, file := range q.files {
 			b = wire.Bytes(b, file)
 		}
-		b = wire.Int(wire.Int(b, q.offset), q.length)
+		if b = wire.Int(wire.Int(b, q.offset), q.length); q.under != 0 || q.stay != 0 {
+			b[0] = weightedFormat
+			b = wire.Uint(wire.Uint(b, q.under), q.stay)
+		}
 	}
 	return [][]byte{b, q.data}
 }
 
 func decodeRequest(b []byte) (*request, error) {
 	r := wire.NewReader(b)
-	r.Version("a call to a store", protocolFormat)
+	format := r.VersionUpTo("a call to a store", weightedFormat)
 	q := &request{op: op(r.Byte()), rank: min(pace.Rank(r.Byte()), pace.Open)}
 	q.mark = watermark.Mark{Name: r.Text(), Version: lease.Version{Lease: lease.Number(r.Uint()), Seq: r.Uint()}}
 	switch q.op {
@@ -117,7 +124,10 @@ func decodeRequest(b []byte) (*request, error) {
 		for range r.Len() {
 			q.files = append(q.files, r.Text())
 		}
-		q.offset, q.length, q.data = r.Int(), r.Int(), r.Rest()
+		if q.offset, q.length = r.Int(), r.Int(); format == weightedFormat {
+			q.under, q.stay = lease.Number(r.Uint()), uint16(r.Uint())
+		}
+		q.data = r.Rest()
 	}
 	if err := r.Close(); err != nil {
 		return nil, err
@@ -167,6 +177,9 @@ func (q query) append(b []byte) []byte {
 	for _, slot := range q.slots {
 		b = wire.Uint(b, uint16(slot))
 	}
+	if q.under != 0 {
+		b = wire.Uint(b, q.under)
+	}
 	return b
 }
 
@@ -174,6 +187,9 @@ func readQuery(r *wire.Reader) query {
 	q := query{table: disk.Table(r.Byte()), from: r.Text(), to: r.Text(), within: time.Duration(r.Int()), atHand: r.Bool(), limit: int(r.Int()), sealed: r.Bool()}
 	for range r.Len() {
 		q.slots = append(q.slots, int(r.Uint()%slots.Count))
+	}
+	if r.More() {
+		q.under = lease.Number(r.Uint())
 	}
 	if q.limit < 1 || !slices.Contains([]disk.Table{disk.Heads, disk.Due, disk.Files, disk.Leases, disk.Log}, q.table) {
 		r.Fail(wire.ErrMalformed)

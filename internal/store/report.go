@@ -34,6 +34,10 @@ type report struct {
 	LostOwn       string   `json:"lost_own,omitempty"`
 	LostTemplates []string `json:"lost_templates,omitempty"`
 
+	Vacated bool  `json:"vacated,omitempty"` // its group is drained, and it has forgotten all that it had
+	Used    int64 `json:"used,omitempty"`    // bytes, by its files
+	Free    int64 `json:"free,omitempty"`
+
 	Emptied     bool   `json:"emptied,omitempty"`     // its whole group has lost its slots
 	Prompt      bool   `json:"prompt,omitempty"`      // its disk finishes fsyncs in time
 	Unwitnessed string `json:"unwitnessed,omitempty"` // why a crash would leave it with no proof of its disk
@@ -103,6 +107,8 @@ func (n *node) report(to string) report {
 		}
 	}
 	r.Log = n.logEnd() // after the offer, so that it covers what that counts as missed
+	r.Used, r.Free = n.disk.Usage()
+	r.Vacated = n.vacated.Load()
 	r.Trouble, r.Remedy = n.trouble()
 	r.LostOwn, r.LostTemplates = n.lostFiles(true), n.files.damage.lostTemplates()
 	r.Able, r.Leads, r.Current = n.able(), n.fit() && n.mover.getsOn(), n.mover.age.Doubt() == nil
@@ -123,6 +129,7 @@ func (n *node) trouble() (what, remedy string) {
 	}
 	if n.mover.ahead.Load() {
 		return errAhead.Error(), "Put back the first group's latest directories, or copies of all groups from one moment. " +
+			"If groups have been added, weighed or drained since that copy, do the same again, in the same order. " +
 			"If this group has no slots, stop its three stores and start them on empty directories."
 	}
 	if place := n.heads.table.place.Load(); place.sealedFor() > timing.Hold {

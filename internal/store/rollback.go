@@ -61,7 +61,7 @@ func (m *mover) checkCopy(ctx context.Context, claimed *slots.Map, group []strin
 // checkBetween keeps a batch from passing over a group that serves it. That group would then seem to be an old copy.
 // No data depends on this, so a group that doesn't answer holds nothing up.
 func (m *mover) checkBetween(ctx context.Context, now *slots.Map, batch []int, from, to int) error {
-	for g := from + 1; g < to; g++ {
+	for _, g := range now.Between(from, to) {
 		short, cancel := context.WithTimeout(ctx, reportTimeout)
 		theirs, err := m.client.readMapAt(short, now.Groups[g])
 		cancel()
@@ -87,22 +87,31 @@ func (m *mover) explainCopy(ctx context.Context, group []string, theirs *slots.M
 
 // finishAlone is M6, for a group that is ahead. No history has served a slot since its seal, if both maps have that. The group opens such
 // slots in its own copy, and M5 does the rest. It opens all at once, so that rival movers give the next version the same content.
-func (m *mover) finishAlone(ctx context.Context, now *slots.Map, to int) error {
+func (m *mover) finishAlone(ctx context.Context, now *knownMap, to int) error {
 	own, err := m.client.readMapAt(ctx, m.node.Group)
-	if err != nil || !now.SharesGroups(own.Map, to) || !m.leads() {
+	if err != nil || !m.leads() {
 		return err
 	}
 	batches, next := map[uint8][]int{}, own.Map
-	for _, slot := range now.Arriving(to) {
-		if from := now.Owner[slot]; own.Owner[slot] == from && int(own.Next[slot]) == to {
-			batches[from] = append(batches[from], slot)
-		}
+	for _, slot := range now.SealedAs(own.Map, now.Arriving(to)) {
+		batches[now.Owner[slot]] = append(batches[now.Owner[slot]], slot)
 	}
 	if len(batches) == 0 {
 		return nil
 	}
 	for from, batch := range batches {
-		if err := m.fill(ctx, &copier{mover: m, source: now.Groups[from], batch: batch}); err != nil {
+		files := &copier{mover: m, source: now.Groups[from], batch: batch}
+		theirs, err := m.client.readMapAt(ctx, files.source)
+		if err != nil || len(theirs.SealedAs(own.Map, batch)) < len(batch) {
+			return cmp.Or(err, fmt.Errorf("group %q lacks the seal", files.source))
+		}
+		if own.Weighted() {
+			files.under = own.head.Lease
+		}
+		if err := m.node.hasMap(files.under); err != nil {
+			return err
+		}
+		if err := m.fill(ctx, files, theirs.Map, theirs.head.Lease); err != nil {
 			return err
 		}
 		next = next.Open(batch, to)
@@ -120,7 +129,10 @@ func (m *mover) reopen(ctx context.Context, now *slots.Map, to int) error {
 			return nil, err
 		}
 		next := old
-		for from := range min(to, len(old.Groups)) {
+		for from := range old.Groups {
+			if from == to || from > to && !old.Weighted() || old.Removed(from) {
+				continue
+			}
 			source := &knownMap{Map: old}
 			if from > 0 {
 				if source, err = m.client.readMapAt(ctx, old.Groups[from]); err != nil {

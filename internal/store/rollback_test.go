@@ -73,12 +73,13 @@ func TestAMapThatWasClaimedBeforeTheFirstGroupWentBackIsNotPublished(t *testing.
 	h := newHistory(t)
 	_, err := h.updateMap(t.Context(), h.handOver)
 	must(t, err)
-	must(t, h.mover.changeMap(t.Context(), func(m *slots.Map) (*slots.Map, error) {
+	_, err = h.mover.changeMap(t.Context(), func(m *slots.Map) (*slots.Map, error) {
 		if len(m.Groups) > 1 {
 			h.goBack()
 		}
 		return m, nil
-	}))
+	})
+	must(t, err)
 	h.wantTenantInFirstGroup()
 }
 
@@ -116,7 +117,7 @@ func TestAGroupThatGetsAheadWhileAMoverWaitsStopsIt(t *testing.T) {
 	ahead, err := h.handOver(slots.First(first))
 	must(t, err)
 	waited := false
-	err = h.mover.changeMap(t.Context(), func(m *slots.Map) (*slots.Map, error) {
+	_, err = h.mover.changeMap(t.Context(), func(m *slots.Map) (*slots.Map, error) {
 		if waited {
 			t.Error("the map was changed for a group that is ahead")
 			return m, nil

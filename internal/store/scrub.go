@@ -238,7 +238,7 @@ func (n *node) lookForDamage(from string) (next string) {
 	defer turn.Leave()
 	began := time.Now()
 	next = from
-	for key := range n.walkFrom(disk.Files, from) {
+	for key := range n.walkFrom(disk.Files, from, "") {
 		if _, inDoubt := n.files.damage.doubt(); inDoubt || time.Since(began) >= scrubStint {
 			return key
 		}

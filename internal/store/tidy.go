@@ -7,6 +7,7 @@ import (
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/fault"
 	"paddock/internal/store/disk"
+	"paddock/internal/store/slots"
 )
 
 const (
@@ -20,25 +21,65 @@ func (n *node) tidy() {
 	var tidied, seen *place
 	for last := time.Now(); ctxtime.Sleep(n.ctx, time.Second); {
 		n.metrics.growth.Set(float64(n.disk.Growth()))
-		place := n.heads.table.place.Load()
-		losesSlots := place.group < len(place.Groups)-1
-		due := losesSlots && place != tidied && place == seen || // the map has changed, and then rested
-			time.Since(last) >= tidyEvery
-		seen = place
-		if !due || !n.heads.merged.Load() { // a full store catches up only after this
+		place, due := n.heads.table.place.Load(), time.Since(last) >= tidyEvery
+		if place != seen && !place.Vacated(place.group) {
+			n.vacated.Store(false)
+		}
+		rested := place != tidied && place == seen                   // the map has changed, and then rested
+		if seen = place; !rested && !due || !n.heads.merged.Load() { // a full store catches up only after this
 			continue
 		}
-		n.tidyFiles(place)
-		n.reclaim()
-		if losesSlots {
-			for name := range n.walk(disk.Heads) {
-				if place.gone(name) {
-					n.heads.forget(name)
-				}
+		if due {
+			n.tidyMarks()
+		}
+		forgot, finished := n.forgetGone(place)
+		if due || forgot && place.AtRest() {
+			n.reclaim()
+			last = time.Now()
+		}
+		if finished {
+			tidied = place
+			n.vacated.Store(place.Vacated(place.group))
+		}
+	}
+}
+
+// forgetGone is M9. It stops if the store hears of another map, by which a slot may be coming back.
+func (n *node) forgetGone(by *place) (forgot, finished bool) {
+	var gone []int
+	for slot := range slots.Count {
+		if by.Gone(by.group, slot) {
+			gone = append(gone, slot)
+		}
+	}
+	if len(gone) == 0 {
+		return false, true
+	}
+	if by.group == 0 && by.Weighted() && n.mover.settle(n.ctx, by.head) != nil { // or it might yet be undone
+		return false, false
+	}
+	for _, slot := range gone {
+		for key := range n.walkFrom(disk.Files, disk.SlotPrefix(slot), disk.SlotPrefix(slot)+"\xff") {
+			if forgot = true; !n.forgetFile(key, by) {
+				return forgot, false
 			}
 		}
-		tidied, last = place, time.Now()
 	}
+	for name := range n.disk.NamesIn(gone) {
+		if !n.heads.forget(name, by) || n.ctx.Err() != nil {
+			return forgot, false
+		}
+	}
+	return forgot, n.ctx.Err() == nil
+}
+
+func (n *node) forgetFile(key string, by *place) (current bool) {
+	n.forgetting.Lock()
+	defer n.forgetting.Unlock()
+	if current = n.heads.table.place.Load() == by; current {
+		n.disk.ForgetFile(key)
+	}
+	return current
 }
 
 func (n *node) reclaim() {
@@ -47,7 +88,7 @@ func (n *node) reclaim() {
 	}
 }
 
-func (n *node) tidyFiles(place *place) {
+func (n *node) tidyMarks() {
 	// A mark may go only once both peers have it too, or they would bring the file back.
 	inStep := true
 	for _, l := range n.links {
@@ -57,7 +98,7 @@ func (n *node) tidyFiles(place *place) {
 	expired := fault.Now().Add(-markLife).Unix()
 	for key, value := range n.walk(disk.Files) {
 		info, _ := disk.DecodeFileInfo(value) // a value that doesn't decode fails the disk at its next use
-		if place.gone(disk.Files.Name(key)) || inStep && info.DeletedAt != 0 && info.DeletedAt < expired {
+		if inStep && info.DeletedAt != 0 && info.DeletedAt < expired {
 			n.disk.ForgetFile(key)
 		}
 	}
@@ -71,11 +112,11 @@ func (n *node) probeDisk() {
 }
 
 // walk yields a table a page at a time, so that slow work pins no old version of the database.
-func (n *node) walk(t disk.Table) iter.Seq2[string, []byte] { return n.walkFrom(t, "") }
+func (n *node) walk(t disk.Table) iter.Seq2[string, []byte] { return n.walkFrom(t, "", "") }
 
-func (n *node) walkFrom(t disk.Table, from string) iter.Seq2[string, []byte] {
+func (n *node) walkFrom(t disk.Table, from, to string) iter.Seq2[string, []byte] {
 	return func(yield func(string, []byte) bool) {
-		for q := (query{table: t, from: from, limit: pageRows}); ; {
+		for q := (query{table: t, from: from, to: to, limit: pageRows}); ; {
 			p := n.page(q)
 			for _, row := range p.rows {
 				if n.ctx.Err() != nil || !yield(row.key, row.value) {

@@ -10,7 +10,6 @@ import (
 	"paddock/internal/base/health"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
-	"paddock/internal/store/slots"
 )
 
 func TestAMarkGoesOnceItIsOldAndBothPeersAreWell(t *testing.T) {
@@ -29,7 +28,7 @@ func TestAMarkGoesOnceItIsOldAndBothPeersAreWell(t *testing.T) {
 	}{{nil, disk.ErrDeleted}, {&report{Trouble: "copying"}, disk.ErrDeleted}, {&report{}, storage.ErrNoFile}} {
 		n.links[1].latest.Store(cmp.Or(step.peer, &report{})) // one that no longer answers was well before
 		table.SetReady("c", step.peer != nil)
-		n.tidyFiles(&place{Map: slots.First(first)})
+		n.tidyMarks()
 		_, oldErr := d.Stat(old)
 		if _, recentErr := d.Stat(recent); !errors.Is(oldErr, step.want) || !errors.Is(recentErr, disk.ErrDeleted) {
 			t.Errorf("with peer %+v: old: %v; recent: %v", step.peer, oldErr, recentErr)

@@ -13,14 +13,14 @@ var (
 	errUnjudged = errors.New("it has not yet heard from the first group, so it can't tell whether its own is an old copy")
 )
 
-// A SlotMap says which group of stores has each slot. Groups are numbered from 0, and a slot only moves to a later one.
+// A SlotMap says which group of stores has each slot. Groups are numbered from 0.
 type SlotMap interface {
 	// Owned returns the slots whose data the group has, sealed or not.
 	Owned(group int) []int
 	// Serves says whether the group has the slot, and it isn't sealed.
 	Serves(group, slot int) bool
-	// Gone says whether a later group has the slot.
-	Gone(group, slot int) bool
+	// Arrival returns the number of the move that brought the slot to the group that has it. Those only rise.
+	Arrival(slot int) int
 }
 
 // An Age is what one start of a store knows about whether its group, which isn't the first, is an old copy.
@@ -32,14 +32,15 @@ type Age struct{ verdict atomic.Pointer[error] }
 
 // Arrived returns the slots that the first group's map has given to a group, and that its own copy of the map has not.
 func Arrived(own, first SlotMap, group int) []int {
-	return slices.DeleteFunc(first.Owned(group), func(slot int) bool { return own.Gone(group-1, slot) })
+	return slices.DeleteFunc(first.Owned(group), func(slot int) bool { return own.Arrival(slot) >= first.Arrival(slot) })
 }
 
 // Judge holds the group's own copy of the map to the first group's, and returns [ErrOldCopy] or nil.
 // filled says whether the group has noted that of each slot that has [Arrived].
 func (a *Age) Judge(own, first SlotMap, group int, filled bool) error {
-	outdated := slices.DeleteFunc(own.Owned(group), func(slot int) bool { return !own.Serves(group, slot) || first.Serves(group, slot) })
-	if !filled || slices.ContainsFunc(outdated, func(slot int) bool { return first.Gone(group, slot) }) {
+	left := func(slot int) bool { return first.Arrival(slot) > own.Arrival(slot) } // it may have returned since
+	outdated := slices.DeleteFunc(own.Owned(group), func(slot int) bool { return !own.Serves(group, slot) || first.Serves(group, slot) && !left(slot) })
+	if !filled || slices.ContainsFunc(outdated, left) {
 		a.verdict.Store(&ErrOldCopy)
 		return ErrOldCopy
 	}

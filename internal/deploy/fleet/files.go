@@ -29,7 +29,7 @@ const (
 // Write gives each host a directory beneath dir, and adds a manifest for the command line. It keeps the secret
 // and the id of an earlier plan, so that a fleet can grow. A first plan draws the id, which `paddock init` then founds.
 func Write(ctx context.Context, dir string, configs []Config, o Options) error {
-	if err := cmp.Or(checkReplan(dir, configs, o.Storage), os.MkdirAll(dir, 0o700)); err != nil {
+	if err := cmp.Or(checkReplan(dir, configs, o), os.MkdirAll(dir, 0o700)); err != nil {
 		return err
 	}
 	keys := founding.Files(filepath.Join(dir, secretFile))

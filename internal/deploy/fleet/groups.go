@@ -11,11 +11,11 @@ import (
 )
 
 // groupStores places the stores, and keeps each earlier one in its group. New ones fill those groups up, and then form more.
-func (e Earlier) groupStores(hosts []Host, size int) (groups [][]placedNode, _ error) {
+func (e Earlier) groupStores(hosts []Host, size int, removed []string) (groups [][]placedNode, _ error) {
 	if err := voting.CheckSize(size); err != nil {
 		return nil, err
 	}
-	stores, earlier := e.pick(hosts, cluster.Store, size, storePort, func(h Host) bool { return h.Store }), groupsOf(e.configs)
+	stores, earlier := e.pick(hosts, cluster.Store, size, storePort, removed, func(h Host) bool { return h.Store }), e.groupsBut(removed)
 	if len(stores)%size != 0 {
 		return nil, fmt.Errorf("stores come in groups of %d, each on a host of its own, so there can't be %d", size, len(stores))
 	}
@@ -32,7 +32,7 @@ func (e Earlier) groupStores(hosts []Host, size int) (groups [][]placedNode, _ e
 		}
 		lacking := size - len(group)
 		if lacking > len(fresh) {
-			return nil, fmt.Errorf("the earlier plan has %d groups of stores, and none can leave", len(earlier))
+			return nil, fmt.Errorf("the earlier plan has %d groups of stores, and none can leave until you have removed it from the cluster, and name it in --removed-group", len(earlier))
 		}
 		group, fresh = append(group, fresh[:lacking]...), fresh[lacking:]
 		if err := checkGroup(group, hosts); err != nil {
@@ -41,6 +41,30 @@ func (e Earlier) groupStores(hosts []Host, size int) (groups [][]placedNode, _ e
 		groups = append(groups, group)
 	}
 	return groups, nil
+}
+
+// maxStores is how many names a cluster's stores can have had.
+const maxStores = 255 * voting.Wide
+
+func (e Earlier) groupsBut(removed []string) [][]string {
+	return slices.DeleteFunc(groupsOf(e.configs), func(group []string) bool { return slices.Contains(removed, group[0]) })
+}
+
+// Without returns [Options.Removed] for a plan that also leaves out the groups of some stores.
+func (e Earlier) Without(stores []string) ([]string, error) {
+	removed, groups := slices.Clone(e.Removed), groupsOf(e.configs)
+	for _, store := range stores {
+		switch g := slices.IndexFunc(groups, func(group []string) bool { return slices.Contains(group, store) }); {
+		case slices.Contains(removed, store):
+		case g < 0:
+			return nil, fmt.Errorf("the earlier plan has no store named %q", store)
+		case g == 0:
+			return nil, fmt.Errorf("%s is in the first group, which holds the cluster's own records and can't be removed", store)
+		default:
+			removed = append(removed, groups[g]...)
+		}
+	}
+	return removed, nil
 }
 
 // groupsOf returns the names in each of a plan's groups, oldest first.
@@ -53,7 +77,7 @@ func groupsOf(configs []Config) (groups [][]string) {
 			}
 		}
 	}
-	for i := range len(lists) {
+	for i := range maxStores {
 		var names []string
 		for item := range strings.SplitSeq(lists[nodeName(cluster.Store, i)], ",") {
 			name, _, _ := strings.Cut(item, "=")

@@ -42,3 +42,38 @@ func TestGroupsGrowToSixAndKeepTheirHolders(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlanLeavesOutARemovedGroupAndNeverUsesItsNames(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	for _, step := range []struct{ hosts, removed, want string }{
+		{"012345678", "", "[[0 1 2] [3 4 5] [6 7 8]]"},
+		{"012678", "", "--removed-group"},
+		{"345678", "store-1", "can't be removed"},
+		{"012678", "store-9", "no store named"},
+		{"012678", "store-4", "[[0 1 2] [6 7 8]]"},
+		{"012678", "", "[[0 1 2] [6 7 8]]"},
+		{"012678345", "store-4", "[[0 1 2] [6 7 8] [9 10 11]]"},
+	} {
+		var list strings.Builder
+		for _, host := range step.hosts {
+			fmt.Fprintf(&list, "h%c store domain=z%d/h%[1]c\n", host, host%3)
+		}
+		hosts, err := ParseHosts(list.String(), 1)
+		earlier, unread := ReadPlan(dir)
+		if err != nil || unread != nil {
+			t.Fatal(err, unread)
+		}
+		var o Options
+		var configs []Config
+		if o.Removed, err = earlier.Without(strings.Fields(step.removed)); err == nil {
+			configs, err = earlier.Plan(hosts, o)
+		}
+		if err == nil {
+			err = Write(t.Context(), dir, configs, o)
+		}
+		if got := strings.ReplaceAll(fmt.Sprint(groupsOf(configs), err), "store-", ""); !strings.Contains(got, step.want) || (err == nil) != (step.want[0] == '[') {
+			t.Errorf("%+v: got %s", step, got)
+		}
+	}
+}

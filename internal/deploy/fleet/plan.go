@@ -32,6 +32,8 @@ type Options struct {
 	WorkerArgs []string `json:"worker_args,omitempty"`
 	Workers    *int     `json:"workers,omitempty"`    // that the hosts were parsed with, for the next plan
 	GroupSize  int      `json:"group_size,omitempty"` // of the stores, if not 3
+	// Removed are the stores of the groups that have left the cluster. Their names are never used again.
+	Removed []string `json:"removed_stores,omitempty"`
 }
 
 func (o Options) groupSize() int { return cmp.Or(o.GroupSize, voting.Holding) }
@@ -57,12 +59,12 @@ type NodeSpec struct {
 // Plan returns each host's configuration. If no host is marked as a coordinator, or as a store, three that are
 // far apart are, or six stores. Both stay where the earlier plan has them, as long as that host may have one.
 func (e Earlier) Plan(hosts []Host, o Options) ([]Config, error) {
-	coordinators := e.pick(hosts, cluster.Coordinator, spread, coordinatorPort, func(h Host) bool { return h.Coordinator })
+	coordinators := e.pick(hosts, cluster.Coordinator, spread, coordinatorPort, nil, func(h Host) bool { return h.Coordinator })
 	var groups [][]placedNode
 	storage := []string{"--storage", o.Storage}
 	if o.Storage == "" {
 		var err error
-		if groups, err = e.groupStores(hosts, o.groupSize()); err != nil {
+		if groups, err = e.groupStores(hosts, o.groupSize(), o.Removed); err != nil {
 			return nil, err
 		}
 		storage = []string{"--stores", list(groups[0][:voting.Holding])}
@@ -99,19 +101,25 @@ type placedNode struct {
 }
 
 // pick puts the nodes of a role on the marked hosts, or else on so many, spreading each three of them.
-func (e Earlier) pick(hosts []Host, role cluster.Role, usual, port int, marked func(Host) bool) []placedNode {
+func (e Earlier) pick(hosts []Host, role cluster.Role, usual, port int, removed []string, marked func(Host) bool) []placedNode {
 	free, count := slices.Clone(hosts), min(usual, len(hosts))
 	if slices.ContainsFunc(hosts, marked) {
 		free = slices.DeleteFunc(free, func(h Host) bool { return !marked(h) })
 		count = len(free)
 	}
 	placed, before := make([]placedNode, count), hostsOf(role, e.configs)
+	var names []string
+	for i := 0; len(names) < count; i++ {
+		if name := nodeName(role, i); !slices.Contains(removed, name) {
+			names = append(names, name)
+		}
+	}
 	put := func(i int, h Host, kept bool) {
-		placed[i] = placedNode{nodeName(role, i), role, h, port, kept}
+		placed[i] = placedNode{names[i], role, h, port, kept}
 		free = slices.DeleteFunc(free, func(other Host) bool { return other == h })
 	}
 	for i := range placed {
-		if j := slices.IndexFunc(free, func(h Host) bool { return slices.Contains(before[nodeName(role, i)], h.Addr) }); j >= 0 {
+		if j := slices.IndexFunc(free, func(h Host) bool { return slices.Contains(before[names[i]], h.Addr) }); j >= 0 {
 			put(i, free[j], true)
 		}
 	}

@@ -107,6 +107,7 @@ func (d *Disk) BeginLog() {
 	d.write(func(b *pebble.Batch) {
 		d.setFormat(b, directoryFormat)
 		_ = b.DeleteRange(Log.key(""), (Log + 1).key(""), nil)
+		_ = b.Delete(identity.key(string(bySlotNote)), nil) // a disk with no proof may lack any of its writes
 		c.add(b, 0, "")
 		c.first = c.last.Number
 	})

@@ -70,12 +70,5 @@ func (d *Disk) Changed(since time.Time, from string) iter.Seq2[string, []byte] {
 			names = append(names, c.name)
 		}
 	}
-	slices.Sort(names)
-	return func(yield func(string, []byte) bool) {
-		for _, name := range slices.Compact(names) {
-			if value, ok := d.get(Heads, name); ok && !yield(name, value) {
-				return
-			}
-		}
-	}
+	return d.headsOf(names)
 }

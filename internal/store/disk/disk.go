@@ -41,6 +41,7 @@ const (
 	smallFiles  Table = 'd' // FileKey: the file's bytes; only release 0.1 wrote it
 	holesToMake Table = 'u' // a pack and an offset, as eight big-endian bytes each: the size of a deleted file
 	unsearched  Table = 'p' // the same, for offset 0: nothing. A crash may have left unlisted files in the pack
+	bySlot      Table = 'o' // a slot's prefix and a name: nothing. Once the directory has a log, it gets every key of Heads
 	packLengths Table = 'k' // the same: where the pack's last file ends
 	toShred     Table = 'x' // a name, a zero byte and a head's version: the name, or nothing for all names. Its heads up to that one are still to be erased
 	identity    Table = 'v' // the directory's format and its owner, and what identity.go adds
@@ -63,18 +64,19 @@ var ErrIndexDamaged = errors.New("the store's index is damaged")
 // The first failure of the database is final: from then on [Disk.Err] is set, and reads may come
 // back empty. So nothing that was read may leave the store before a look at Err.
 type Disk struct {
-	dir     string
-	owner   string
-	log     *slog.Logger
-	db      *pebble.DB
-	indexFS indexFS
-	packs   packs
-	space   space
-	locks   [1024]sync.Mutex // by file; held while one is written or removed
-	growth  atomic.Int64
-	changes changes
-	failed  context.Context
-	fail    context.CancelCauseFunc
+	dir                string
+	owner              string
+	log                *slog.Logger
+	db                 *pebble.DB
+	indexFS            indexFS
+	packs              packs
+	space              space
+	locks              [1024]sync.Mutex // by file; held while one is written or removed
+	growth             atomic.Int64
+	stored, storedBase atomic.Int64 // the bytes of files since the start, and before
+	changes            changes
+	failed             context.Context
+	fail               context.CancelCauseFunc
 
 	indexSyncs, packSyncs stall
 	stamper               stamper

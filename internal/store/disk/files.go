@@ -250,6 +250,7 @@ func (d *Disk) replace(key string, old, next FileInfo) {
 
 // replaced follows the write that has ended an old entry. size is that of the new file, if any.
 func (d *Disk) replaced(old FileInfo, size int64) {
+	d.stored.Add(aligned(size) - aligned(old.Size))
 	d.growth.Add(min(size, 1) - min(old.Size, 1))
 	if old.pack != 0 {
 		d.holesOrdered.Store(true)

@@ -36,6 +36,9 @@ func (d *Disk) States(after string) iter.Seq2[string, storage.State] {
 func (d *Disk) PutState(name string, old, next storage.State) {
 	d.writeLogged(Heads, name, func(b *pebble.Batch) {
 		_ = b.Set(Heads.key(name), next.Append(nil), nil)
+		if old.Promised == 0 && d.changeLog.last.Start != 0 {
+			_ = b.Set(slotKey(name), nil, nil)
+		}
 		moveDue(b, name, old.Head.SweepAt, next.Head.SweepAt)
 		if next.Head.Version != old.Head.Version {
 			indexHead(b, name, next.Head)
@@ -51,6 +54,7 @@ func (d *Disk) ForgetState(name string, old storage.State) {
 	d.write(func(b *pebble.Batch) {
 		_ = b.Delete(Heads.key(name), nil)
 		_ = b.Delete(Leases.key(name), nil)
+		_ = b.Delete(slotKey(name), nil)
 		moveDue(b, name, old.Head.SweepAt, 0)
 		if losesSettings(old.Head, lease.Head{}) { // its purge will reach only the group that has it now
 			orderShredding(b, name, old.Head.Version, allHeads)

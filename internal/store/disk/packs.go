@@ -206,7 +206,11 @@ func (d *Disk) Reclaim() error {
 	if err != nil {
 		return err
 	}
-	uses := d.packUses()
+	base, uses := -d.stored.Load(), d.packUses()
+	for _, use := range uses {
+		base += use.bytes
+	}
+	d.storedBase.Store(base)
 	if logged.Start != 0 {
 		d.saveLengths(uses, finished)
 	}

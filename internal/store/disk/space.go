@@ -3,6 +3,7 @@ package disk
 import (
 	"cmp"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -24,6 +25,7 @@ type space struct {
 	mu                 sync.Mutex
 	checkedAt          time.Time
 	forFiles, forHeads bool
+	free               atomic.Int64 // for files, as last seen
 }
 
 func (s *space) room() (forFiles, forHeads bool) {
@@ -37,6 +39,7 @@ func (s *space) room() (forFiles, forHeads bool) {
 		err := syscall.Statfs(s.dir, &fs)
 		free, reserve := freeAndReserve(&fs)
 		s.checkedAt = time.Now()
+		s.free.Store(int64(free - min(free, reserve)))
 		s.forHeads = err == nil && free > reserve/4
 		s.forFiles = s.forHeads && free > reserve && (fs.Files == 0 || fs.Ffree > inodeReserve)
 	}
@@ -46,6 +49,14 @@ func (s *space) room() (forFiles, forHeads bool) {
 func freeAndReserve(fs *syscall.Statfs_t) (free, reserve uint64) {
 	block := uint64(cmp.Or(fs.Frsize, fs.Bsize)) // Bsize is only the best size for a write, and may be far larger
 	return fs.Bavail * block, min(max(fs.Blocks*block/16, minReserve), maxReserve)
+}
+
+// Usage returns about how many bytes the files take, once [Disk.Reclaim] has run, and how many more the disk has room for.
+func (d *Disk) Usage() (used, free int64) {
+	if room, _ := d.Room(); room {
+		free = d.space.free.Load()
+	}
+	return max(d.storedBase.Load()+d.stored.Load(), 0), free
 }
 
 // Room says whether the disk takes more files, and whether it takes more heads.

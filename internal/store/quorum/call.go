@@ -33,6 +33,10 @@ type Request struct {
 	Claimant uint64
 	// Unhurried says that its fsyncs may wait a moment, to be shared.
 	Unhurried bool
+	// Under is the lease of a map that a store must have, or of a later one, to take an Adopt (M7). It is 0 unless that map is weighted.
+	Under lease.Number `leveltest:"zero"`
+
+	stay uint16 `leveltest:"zero"` // the name's, at the store that leads the call (M10)
 }
 
 // A Result is how a call ended.
@@ -113,8 +117,9 @@ func (s *Store) begin(c *call) {
 	if c.done == nil {
 		return
 	}
+	c.stay = s.cfg.Table.Stay(c.Name)
 	if c.Op == Glance {
-		if own := s.apply(Request{Op: Look, Name: c.Name}); own.State.Asleep() && !s.calls.behind {
+		if own := s.apply(Request{Op: Look, Name: c.Name, stay: c.stay}); own.State.Asleep() && !s.calls.behind {
 			c.finish(own)
 			delete(s.calls.running, c.id)
 			return
@@ -184,10 +189,10 @@ func (s *Store) granted(name string, who claimant) bool {
 // apply is the one place where a call meets the fence, whether a client sent it or a peer.
 func (s *Store) apply(req Request) Answer {
 	table := s.cfg.Table
-	if req.Op != Adopt && !table.Serves(req.Name) {
+	if req.Op != Adopt && (!table.Serves(req.Name) || table.Stay(req.Name) != req.stay) {
 		return Answer{Result: Elsewhere}
 	}
-	if req.Op != Read && req.Op != Look && table.Full() {
+	if req.Op != Read && req.Op != Look && table.Full() || table.MapLease() < req.Under {
 		return Answer{Result: Unavailable}
 	}
 	old := table.Get(req.Name)

@@ -76,12 +76,20 @@ func decode(b []byte) (m message, err error) {
 
 // Append encodes the request onto b.
 func (q Request) Append(b []byte) []byte {
-	return q.State.Append(wire.Bool(wire.Uint(wire.Bytes(append(b, byte(q.Op)), q.Name), q.Claimant), q.Unhurried))
+	b = q.State.Append(wire.Bool(wire.Uint(wire.Bytes(append(b, byte(q.Op)), q.Name), q.Claimant), q.Unhurried))
+	if q.Under != 0 || q.stay != 0 {
+		b = wire.Uint(wire.Uint(b, q.Under), q.stay)
+	}
+	return b
 }
 
-// ReadRequest decodes what [Request.Append] wrote.
+// ReadRequest decodes what [Request.Append] wrote, which must end its message.
 func ReadRequest(r *wire.Reader) Request {
-	return Request{Op: readBelow(r, ops), Name: r.Text(), Claimant: r.Uint(), Unhurried: r.Bool(), State: storage.ReadState(r)}
+	q := Request{Op: readBelow(r, ops), Name: r.Text(), Claimant: r.Uint(), Unhurried: r.Bool(), State: storage.ReadState(r)}
+	if r.More() {
+		q.Under, q.stay = lease.Number(r.Uint()), uint16(r.Uint())
+	}
+	return q
 }
 
 // Append encodes the answer onto b.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"paddock/internal/base/fault"
+	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
 	"paddock/internal/storage"
 )
@@ -33,6 +34,10 @@ type Table interface {
 	Scan(after string) iter.Seq2[string, storage.State]
 	// Serves says whether the group serves name, going by the head of storage.SlotMapName.
 	Serves(name string) bool
+	// Stay tells apart the spells that the name's slot spends with the group, going by the same head.
+	Stay(name string) uint16
+	// MapLease returns the lease of that head.
+	MapLease() lease.Number
 	// Full says that the disk has no room for a Put.
 	Full() bool
 }

@@ -181,6 +181,30 @@ func TestARescanBringsMissedWrites(t *testing.T) {
 	}
 }
 
+func TestTwoStoresConfirmNothingAcrossASlotsAbsence(t *testing.T) {
+	g := newGroup()
+	g.settle(5)
+	g.tables[1].Stays, g.tables[2].Stays = 2, 2
+	for _, c := range []struct {
+		leader, cutOff int
+		want           quorum.Result
+	}{{0, 2, quorum.Elsewhere}, {1, 2, quorum.Elsewhere}, {1, 0, quorum.OK}} {
+		if got := g.call(c.leader, quorum.PublishOf("t", head(1, 1)), c.cutOff).Result; got != c.want {
+			t.Errorf("%+v: result %d", c, got)
+		}
+	}
+}
+
+func TestAStoreAdoptsNothingUnderAMapThatItLacks(t *testing.T) {
+	g := newGroup()
+	g.settle(5)
+	g.call(0, quorum.PublishOf(storage.SlotMapName, head(7, 0)), 2)
+	adopt := quorum.Request{Op: quorum.Adopt, Name: "t", State: storage.State{Promised: 1, Head: head(1, 1)}, Under: 7}
+	if without, with := g.call(0, adopt, 1).Result, g.call(0, adopt, 2).Result; without == quorum.OK || with != quorum.OK {
+		t.Errorf("result %d with the store that lacks the map, and %d with the other", without, with)
+	}
+}
+
 func TestAFullDiskIsOutvoted(t *testing.T) {
 	g := newGroup()
 	g.settle(5)

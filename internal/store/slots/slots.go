@@ -1,5 +1,5 @@
-// Package slots says which group of stores keeps which names. Names hash to fixed slots, and a
-// slot only ever moves from a group to a newer one.
+// Package slots says which group of stores keeps which names. Names hash to fixed slots. Each move
+// of a slot has a number, and those only rise, so any two maps of one history can be put in order.
 package slots
 
 import (
@@ -19,7 +19,8 @@ const (
 	// Count is the number of slots. It never changes.
 	Count     = 4096
 	maxGroups = 255
-	mapFormat = 1
+	// The second format is for a map that is weighted.
+	evenFormat, weightedFormat = 1, 2
 )
 
 // Pinned says whether a name is one of Paddock's own that share slot 0, which never leaves the first group.
@@ -37,14 +38,40 @@ func Of(name string) int {
 
 // A Map is a value: its methods that change something return a copy.
 type Map struct {
-	Groups [][]string // the holders of each, oldest first
+	Groups  [][]string // the holders of each, oldest first
+	Changes []Change   // in order. They are only ever added to
 	// Owner is the group that has a slot's data. Next is the same, unless the slot is sealed: then it
 	// is the group that the slot is moving to, and nobody serves it.
 	Owner, Next [Count]uint8
+	// The numbers of the changes that sent a slot to those two, or 0 if the group took it by being added to an even map.
+	ownerBy, nextBy [Count]uint16
+
+	even int // how many groups there were before any change
+	plan *plan
 }
 
 // First returns the map of a cluster that has never had another group.
-func First(stores []string) *Map { return &Map{Groups: [][]string{stores}} }
+func First(stores []string) *Map { return &Map{Groups: [][]string{stores}, even: 1, plan: evenPlan(1)} }
+
+// moveNumber orders the moves of one slot: first to each newer group of an even map, and then by each change.
+func moveNumber(group uint8, change uint16) int {
+	if change == 0 {
+		return int(group)
+	}
+	return maxGroups + int(change)
+}
+
+// Arrival returns the number of the move that brought a slot to its owner.
+func (m *Map) Arrival(slot int) int { return moveNumber(m.Owner[slot], m.ownerBy[slot]) }
+
+// departure is the same for the move that the slot is sealed for, if it is.
+func (m *Map) departure(slot int) int { return moveNumber(m.Next[slot], m.nextBy[slot]) }
+
+// Stay tells apart the spells that a slot spends with one group (M10). It is 0 until a change has moved the slot.
+func (m *Map) Stay(slot int) uint16 { return m.ownerBy[slot] }
+
+// NextStay returns what that will be once a sealed slot is open.
+func (m *Map) NextStay(slot int) uint16 { return m.nextBy[slot] }
 
 // Group returns the group that a store is in, or -1.
 func (m *Map) Group(store string) int {
@@ -56,8 +83,24 @@ func (m *Map) Serves(group, slot int) bool {
 	return int(m.Owner[slot]) == group && int(m.Next[slot]) == group
 }
 
-// Gone says whether the slot is with a newer group, so that this one will never need it.
-func (m *Map) Gone(group, slot int) bool { return group >= 0 && int(m.Owner[slot]) > group }
+// Gone says whether the group has no use for what it may hold of the slot (M9). In an even map it would never need that again.
+func (m *Map) Gone(group, slot int) bool {
+	if group < 0 || slot == 0 { // every group keeps its copy of the map there
+		return false
+	}
+	if !m.Weighted() {
+		return int(m.Owner[slot]) > group
+	}
+	return int(m.Owner[slot]) != group && int(m.Next[slot]) != group && int(m.plan.target[slot]) != group
+}
+
+// Share returns the slots that belong with the group once all moves are done.
+func (m *Map) Share(group int) []int {
+	return where(func(slot int) bool { return int(m.plan.target[slot]) == group })
+}
+
+// AtRest says whether every slot is where it belongs.
+func (m *Map) AtRest() bool { return m.Owner == m.plan.target && m.Next == m.plan.target }
 
 // Owned returns the slots whose data the group has, sealed or not.
 func (m *Map) Owned(group int) []int {
@@ -69,24 +112,51 @@ func (m *Map) Arriving(group int) []int {
 	return where(func(slot int) bool { return int(m.Next[slot]) == group && int(m.Owner[slot]) != group })
 }
 
-// Owed returns the slots that belong with the group, and that an older group still serves.
+// Owed returns the slots that belong with the group, and that another group still serves.
 func (m *Map) Owed(group int) []int {
+	return slices.DeleteFunc(m.Share(group), func(slot int) bool { return int(m.Owner[slot]) == group || m.Owner[slot] != m.Next[slot] })
+}
+
+// Upstream returns the slots that another group has, that may yet come to this one, and that aren't sealed on their way to it.
+func (m *Map) Upstream(group int) []int {
 	return where(func(slot int) bool {
-		return m.target(slot) == group && int(m.Owner[slot]) < group && m.Owner[slot] == m.Next[slot]
+		return slot > 0 && int(m.Owner[slot]) != group && int(m.Next[slot]) != group && !m.Gone(group, slot)
 	})
 }
 
-// Upstream returns the slots that an older group has, and that aren't sealed on their way to this one.
-func (m *Map) Upstream(group int) []int {
-	return where(func(slot int) bool { return int(m.Owner[slot]) < group && int(m.Next[slot]) != group })
+// Between returns the other groups that may have been given a slot which is now to move between two, by a map that has since been lost.
+func (m *Map) Between(from, to int) (groups []int) {
+	for g := 1; g < len(m.Groups); g++ {
+		if from < g && g < to || m.Weighted() && g != from && g != to && !m.Removed(g) {
+			groups = append(groups, g)
+		}
+	}
+	return groups
 }
 
 // Covers says whether the map has come at least as far as another. Every map covers those before it,
-// whatever their versions: groups are only added, and slots only move on.
+// whatever their versions: groups and changes are only added, and slots only move on.
 func (m *Map) Covers(other *Map) bool {
-	behind := func(slot int) bool { return m.Owner[slot] < other.Owner[slot] || m.Next[slot] < other.Next[slot] }
-	return len(m.Groups) >= len(other.Groups) && len(where(behind)) == 0 &&
-		slices.EqualFunc(m.Groups[:len(other.Groups)], other.Groups, slices.Equal)
+	behind := func(slot int) bool {
+		return m.Arrival(slot) < other.Arrival(slot) || m.departure(slot) < other.departure(slot)
+	}
+	return m.shares(other, moveNumber(uint8(other.even-1), uint16(len(other.Changes)))) && len(where(behind)) == 0
+}
+
+// shares says whether two maps have the same groups and changes, up to and including the one that caused the moves with that number.
+func (m *Map) shares(other *Map, move int) bool {
+	groups, changes := move+1, max(move-maxGroups, 0)
+	if changes > 0 {
+		if groups = m.even; m.even != other.even || changes > min(len(m.Changes), len(other.Changes)) || !slices.Equal(m.Changes[:changes], other.Changes[:changes]) {
+			return false
+		}
+		for _, c := range m.Changes[:changes] {
+			groups = max(groups, c.Group+1)
+		}
+	} else if groups > min(m.even, other.even) {
+		return false
+	}
+	return slices.EqualFunc(m.Groups[:groups], other.Groups[:groups], slices.Equal)
 }
 
 // With returns the map with one more group, which owns nothing yet. A group that is there stays.
@@ -100,25 +170,35 @@ func (m *Map) With(stores []string) (*Map, error) {
 			return nil, fmt.Errorf("some of %q are in a group already, and a store is in one group for good", stores)
 		}
 	}
+	switch {
+	case g >= 0 && m.Removed(g):
+		return nil, errors.New("that group has been removed, so start its stores under new names")
+	case g >= 0:
+		return m, nil
+	case len(m.Groups) == maxGroups:
+		return nil, errors.New("a cluster can have 255 store groups at most, those that were removed included")
+	}
 	next := *m
-	if g < 0 {
-		next.Groups = append(slices.Clone(m.Groups), voting.Holders(stores))
+	next.Groups = append(slices.Clip(m.Groups), voting.Holders(stores))
+	if m.Weighted() {
+		return next.change(Change{Group: len(m.Groups), Weight: DefaultWeight})
 	}
-	if len(next.Groups) > maxGroups {
-		return nil, errors.New("a cluster has at most 255 store groups")
-	}
+	next.even, next.plan = len(next.Groups), evenPlan(len(next.Groups))
 	return &next, nil
 }
 
-// Seal stops one group from serving the slots, so that they can move to a newer one. They may be
+// Seal stops one group from serving the slots, so that they can move to another. They may be
 // sealed for that move already, but none may have gone further, or another way.
 func (m *Map) Seal(slots []int, from, to int) (*Map, error) {
 	next := *m
 	for _, slot := range slots {
-		if int(m.Owner[slot]) != from || int(m.Next[slot]) != from && int(m.Next[slot]) != to {
+		switch {
+		case int(m.Owner[slot]) == from && int(m.Next[slot]) == to:
+		case !m.Serves(from, slot) || m.Gone(to, slot):
 			return nil, fmt.Errorf("another store has moved slot %d", slot)
+		default:
+			next.Next[slot], next.nextBy[slot] = uint8(to), m.plan.assigned[slot]
 		}
-		next.Next[slot] = uint8(to)
 	}
 	return &next, nil
 }
@@ -128,41 +208,35 @@ func (m *Map) Open(slots []int, to int) *Map {
 	next := *m
 	for _, slot := range slots {
 		if int(m.Next[slot]) == to {
-			next.Owner[slot] = uint8(to)
+			next.Owner[slot], next.ownerBy[slot] = uint8(to), m.nextBy[slot]
 		}
 	}
 	return &next
 }
 
-// SharesGroups says whether two maps have the same groups, up to and including one.
-func (m *Map) SharesGroups(other *Map, last int) bool {
-	return last < min(len(m.Groups), len(other.Groups)) && slices.EqualFunc(m.Groups[:last+1], other.Groups[:last+1], slices.Equal)
+// SealedAs returns those of the slots that both maps have sealed, for the very same move.
+func (m *Map) SealedAs(other *Map, slots []int) []int {
+	return slices.DeleteFunc(slices.Clone(slots), func(slot int) bool {
+		return m.Owner[slot] == m.Next[slot] || m.Arrival(slot) != other.Arrival(slot) || m.departure(slot) != other.departure(slot) || !m.shares(other, m.departure(slot))
+	})
 }
 
-// Reopen gives a group the slots that it has got by its own copy of the map, and that an older group no longer serves by its copy.
-func (m *Map) Reopen(own, older *Map, from, to int) *Map {
-	if !m.SharesGroups(own, to) {
-		return m
-	}
+// Reopen gives a group the slots that it has got by its own copy of the map, and that their former group no longer serves by its copy.
+func (m *Map) Reopen(own, former *Map, from, to int) *Map {
 	next := *m
 	for _, slot := range m.Owned(from) {
-		has := int(own.Owner[slot]) == to && int(m.Next[slot]) == from || int(own.Owner[slot]) >= to && int(m.Next[slot]) == to
-		if has && int(older.Next[slot]) > from {
-			next.Owner[slot], next.Next[slot] = uint8(to), uint8(to)
+		if former.departure(slot) <= m.Arrival(slot) || former.Serves(from, slot) {
+			continue
+		}
+		switch {
+		case int(m.Next[slot]) == to && own.Arrival(slot) >= m.departure(slot) && m.shares(own, m.departure(slot)):
+			next.Owner[slot], next.ownerBy[slot] = uint8(to), m.nextBy[slot]
+		case int(m.Next[slot]) == from && int(own.Owner[slot]) == to && own.Arrival(slot) > m.Arrival(slot) && m.shares(own, own.Arrival(slot)):
+			next.Owner[slot], next.ownerBy[slot] = uint8(to), own.ownerBy[slot]
+			next.Next[slot], next.nextBy[slot] = uint8(to), own.ownerBy[slot]
 		}
 	}
 	return &next
-}
-
-// target is where a slot belongs once all moves are done. It is a jump consistent hash, so a new
-// group takes an even share from each older one, and nothing else moves.
-func (m *Map) target(slot int) int {
-	key, group := uint64(slot), 0
-	for jump := 0; jump < len(m.Groups); {
-		group, key = jump, key*2862933555777941757+1
-		jump = int(uint64(group+1) << 31 / (key>>33 + 1))
-	}
-	return group
 }
 
 func where(match func(slot int) bool) (slots []int) {
@@ -174,14 +248,25 @@ func where(match func(slot int) bool) (slots []int) {
 	return slots
 }
 
-// Encode lists the groups, and only the slots that are not yet where they belong.
+// Encode lists the groups, the changes, and only the slots that are not yet where they belong.
 func (m *Map) Encode() []byte {
-	b := wire.Len([]byte{mapFormat}, len(m.Groups))
+	b := wire.Len([]byte{evenFormat}, len(m.Groups))
 	for _, store := range slices.Concat(m.Groups...) {
 		b = wire.Bytes(b, store)
 	}
-	for _, slot := range where(func(slot int) bool { return !m.Serves(m.target(slot), slot) }) {
-		b = append(wire.Uint(b, uint16(slot)), m.Owner[slot], m.Next[slot])
+	if m.Weighted() {
+		b[0] = weightedFormat
+		b = wire.Len(append(b, byte(m.even)), len(m.Changes))
+	}
+	for _, c := range m.Changes {
+		b = wire.Uint(wire.Bool(wire.Uint(append(b, byte(c.Group)), uint16(c.Weight)), c.Removed), c.Losses)
+	}
+	for _, slot := range where(func(slot int) bool {
+		return !m.Serves(int(m.plan.target[slot]), slot) || m.ownerBy[slot] != m.plan.assigned[slot]
+	}) {
+		if b = append(wire.Uint(b, uint16(slot)), m.Owner[slot], m.Next[slot]); m.Weighted() {
+			b = wire.Uint(wire.Uint(b, m.ownerBy[slot]), m.nextBy[slot])
+		}
 	}
 	return b
 }
@@ -189,23 +274,52 @@ func (m *Map) Encode() []byte {
 // Decode reads what [Map.Encode] wrote.
 func Decode(b []byte) (*Map, error) {
 	r, m := wire.NewReader(b), new(Map)
-	r.Version("the store map", mapFormat)
+	format := r.VersionUpTo("the store map", weightedFormat)
 	for range r.Len() {
 		m.Groups = append(m.Groups, []string{r.Text(), r.Text(), r.Text()})
 	}
-	if len(m.Groups) == 0 || len(m.Groups) > maxGroups {
+	if m.even = len(m.Groups); format == weightedFormat {
+		m.even = int(r.Byte())
+	}
+	if m.even == 0 || m.even > len(m.Groups) || len(m.Groups) > maxGroups {
 		r.Fail(wire.ErrMalformed)
+		return nil, r.Close()
 	}
-	for slot := range Count {
-		m.Owner[slot] = uint8(m.target(slot))
+	if m.plan = evenPlan(m.even); format == weightedFormat {
+		m = m.readChanges(r)
 	}
-	m.Next = m.Owner
+	m.Owner, m.Next, m.ownerBy, m.nextBy = m.plan.target, m.plan.target, m.plan.assigned, m.plan.assigned
 	for r.More() {
-		if slot, owner, next := r.Uint(), r.Byte(), r.Byte(); slot < Count && owner <= next && int(next) < len(m.Groups) {
-			m.Owner[slot], m.Next[slot] = owner, next
-		} else {
-			r.Fail(wire.ErrMalformed)
-		}
+		m.readSlot(r)
 	}
 	return m, r.Close()
+}
+
+func (m *Map) readChanges(r *wire.Reader) *Map {
+	for range r.Len() {
+		next, err := m.change(Change{Group: int(r.Byte()), Weight: int(min(r.Uint(), MaxWeight+1)), Removed: r.Bool(), Losses: r.Uint()})
+		if err != nil {
+			r.Fail(wire.ErrMalformed)
+			break
+		}
+		m = next
+	}
+	if !m.Weighted() || len(m.plan.weights) != len(m.Groups) {
+		r.Fail(wire.ErrMalformed)
+	}
+	return m
+}
+
+func (m *Map) readSlot(r *wire.Reader) {
+	slot, owner, next := r.Uint(), r.Byte(), r.Byte()
+	var ownerBy, nextBy uint64
+	if m.Weighted() {
+		ownerBy, nextBy = r.Uint(), r.Uint()
+	}
+	if slot >= Count || int(max(owner, next)) >= len(m.Groups) || max(ownerBy, nextBy) > uint64(len(m.Changes)) ||
+		moveNumber(owner, uint16(ownerBy)) > moveNumber(next, uint16(nextBy)) || (owner == next) && ownerBy != nextBy {
+		r.Fail(wire.ErrMalformed)
+		return
+	}
+	m.Owner[slot], m.Next[slot], m.ownerBy[slot], m.nextBy[slot] = owner, next, uint16(ownerBy), uint16(nextBy)
 }

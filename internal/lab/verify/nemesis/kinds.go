@@ -34,6 +34,7 @@ const (
 	spoilsDisk                    // the fault model allows one of these at a time
 	injected                      // it needs a test build
 	workersOnly                   // the victim is a worker
+	storesOnly                    // the victim is a store
 	skews                         // it sets a clock wrong
 	alone                         // it is never part of a storm
 	needsStores                   // it can't harm a cluster on S3
@@ -62,6 +63,7 @@ var kinds = []kind{
 	{"old-disk", 2, (*strike).oldDisk, silences | spoilsDisk},
 	{"empty-disk", 2, (*strike).emptyDisk, silences | spoilsDisk},
 	{"other-disk", 2, (*strike).otherDisk, silences | spoilsDisk},
+	{lostPacks, 3, (*strike).losePacks, storesOnly | silences | spoilsDisk},
 	{freeze, 6, (*strike).freeze, injected | silences},
 }
 

@@ -24,7 +24,7 @@ func (n *Nemesis) members(role string) []*devcluster.Node {
 	defer n.mu.Unlock()
 	return slices.DeleteFunc(slices.Clone(n.Nodes), func(node *devcluster.Node) bool {
 		_, removed := n.removed[node.Name]
-		return removed || role != "" && node.Role != role
+		return removed || slices.Contains(n.retired, node.Name) || role != "" && node.Role != role
 	})
 }
 
@@ -127,22 +127,21 @@ func (n *Nemesis) addGroups(ctx context.Context, s Schedule, random *rand.Rand) 
 	start := time.Now()
 	for i, group := range unused {
 		due := time.Duration((float64(i) + random.Float64()) / float64(len(unused)+1) * float64(s.For))
+		if s.Drains { // which leaves the time for those
+			due /= 4
+		}
 		if !ctxtime.Sleep(ctx, due-time.Since(start)) {
 			return
 		}
-		f := history.Fault{Kind: "add-stores", Detail: strings.Join(group, ","), Start: n.history.Now()}
-		if err := n.addGroup(ctx, group); err != nil && ctx.Err() == nil {
-			f.Error = err.Error()
-		}
-		f.End = n.history.Now()
-		n.history.Fault(f)
+		n.changeStores(ctx, "add-stores", strings.Join(group, ","), func(ctx context.Context) error { return n.addGroup(ctx, group) })
+	}
+	if s.Drains {
+		n.weighGroups(ctx, start.Add(s.For), random)
 	}
 }
 
 // addGroup returns once the group has fetched its share.
 func (n *Nemesis) addGroup(ctx context.Context, stores []string) error {
-	ctx, cancel := context.WithTimeout(ctx, 3*recoveryLimit) // the faults go on meanwhile
-	defer cancel()
 	err := n.onAnyWorker(ctx, func(ctx context.Context, via *devcluster.Node) error {
 		_, err := n.send(ctx, http.MethodPost, via.URL+"/v1/store-groups", `{"stores": ["`+strings.Join(stores, `", "`)+`"]}`)
 		return err

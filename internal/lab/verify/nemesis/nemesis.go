@@ -35,6 +35,7 @@ type Nemesis struct {
 	mu      sync.Mutex
 	plans   map[string]fault.Plan
 	removed map[string]time.Duration // the workers that are gone for good, and since when
+	retired []string                 // the stores of a group that was removed
 	freezes []history.Freeze         // that no recorded fault has yet
 	err     error                    // the first failure of the nemesis itself
 }

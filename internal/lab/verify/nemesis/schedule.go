@@ -56,6 +56,7 @@ type Schedule struct {
 	Shortest time.Duration // how long a fault must last, outside a storm
 	Longest  time.Duration // how long one fault may last
 	Removals int           // how many workers may be removed for good, between the faults
+	Drains   bool          // whether the groups of stores are drained and weighed meanwhile, and the last is removed at the end
 }
 
 // Run inflicts one fault after another, and stops early if the cluster doesn't recover from one.
@@ -80,6 +81,10 @@ func (n *Nemesis) Run(ctx context.Context, s Schedule) error {
 		if !d.next(ctx) || !n.removeSome(ctx, s, removals) || !d.stopSometimes(ctx, stopping) || !d.overlapSometimes(ctx, overlaps) || !d.freezeSometimes(ctx, freezes) {
 			return nil
 		}
+	}
+	if s.Drains && ctx.Err() == nil {
+		growing.Wait()
+		n.removeGroup(ctx)
 	}
 	n.awaitProbations(ctx)
 	return nil
@@ -129,6 +134,9 @@ func (n *Nemesis) newDrawer(s Schedule) (*drawer, error) {
 	for _, k := range kinds {
 		if k.name == freeze && !slices.Contains(s.Kinds, freeze) {
 			continue // see freezeSometimes
+		}
+		if k.name == lostPacks && (!slices.Contains(s.Kinds, lostPacks) || len(n.Role("store")) == 0) {
+			continue // it is drawn only if named
 		}
 		if !k.is(injected) || n.injectable {
 			d.usable = append(d.usable, k)
@@ -232,7 +240,7 @@ func (d *drawer) strike(ctx context.Context, k kind) *strike {
 	// Workers hold most of the protocol, so they are hit twice as often as stores, and those than coordinators.
 	var victims []string
 	for _, node := range d.n.members("") {
-		if k.is(workersOnly) && node.Role == "worker" || !k.is(workersOnly) && (len(d.Roles) == 0 || slices.Contains(d.Roles, node.Role)) {
+		if k.is(workersOnly) && node.Role == "worker" || k.is(storesOnly) && node.Role == "store" || !k.is(workersOnly|storesOnly) && (len(d.Roles) == 0 || slices.Contains(d.Roles, node.Role)) {
 			victims = append(victims, slices.Repeat([]string{node.Name}, map[string]int{"worker": 4, "store": 2, "coordinator": 1}[node.Role])...)
 		}
 	}

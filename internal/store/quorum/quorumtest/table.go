@@ -6,13 +6,15 @@ import (
 	"maps"
 	"slices"
 
+	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 )
 
 // A Table is a quorum.Table in memory that serves every name.
 type Table struct {
 	DiskFull     bool
-	FullFor      int // so many calls of Full find it full, whatever DiskFull says
+	FullFor      int    // so many calls of Full find it full, whatever DiskFull says
+	Stays        uint16 // of every name
 	live, synced map[string]storage.State
 }
 
@@ -37,6 +39,12 @@ func (t *Table) Put(name string, _, next storage.State) { t.live[name] = next }
 
 // Serves implements quorum.Table.
 func (*Table) Serves(string) bool { return true }
+
+// Stay implements quorum.Table.
+func (t *Table) Stay(string) uint16 { return t.Stays }
+
+// MapLease implements quorum.Table.
+func (t *Table) MapLease() lease.Number { return t.live[storage.SlotMapName].Head.Lease }
 
 // Full implements quorum.Table.
 func (t *Table) Full() bool {

@@ -112,7 +112,7 @@ func (d departure) stoppedAlready(name string) bool {
 			return false
 		}
 	}
-	for _, group := range d.groups() {
+	for _, group := range byGroup(d.stores) {
 		if slices.ContainsFunc(group, func(n store.NodeStatus) bool { return n.Name == name }) &&
 			slices.ContainsFunc(group, func(n store.NodeStatus) bool { return n.State == api.NodeUp }) { // which reaches all its peers
 			return false
@@ -120,16 +120,6 @@ func (d departure) stoppedAlready(name string) bool {
 	}
 	_, answered := d.quorum[name]
 	return d.gone(name) && !answered
-}
-
-func (s survey) groups() (groups [][]store.NodeStatus) {
-	for _, node := range s.stores {
-		for len(groups) <= node.Group {
-			groups = append(groups, nil)
-		}
-		groups[node.Group] = append(groups[node.Group], node)
-	}
-	return groups
 }
 
 func storeNames(group []store.NodeStatus) (all []string) {
@@ -192,7 +182,7 @@ func (d departure) judgeGroups(f *findings, tenantsMove bool) {
 		f.risk("Bring it back first.", "Storage doesn't answer (%v).", cmp.Or(d.storage, d.unlisted))
 		return
 	}
-	for _, group := range d.groups() {
+	for _, group := range byGroup(d.stores) {
 		loses := slices.ContainsFunc(group, func(n store.NodeStatus) bool { return d.leaving[n.Name] && !d.stoppedAlready(n.Name) })
 		var unsound []string
 		all, lacking := storeNames(group), storeNames(group)

@@ -19,7 +19,7 @@ func (s survey) judgeDomains(f *findings) {
 
 // majorities describes each group of stores, and the coordinators, if one place has too many of them.
 func (s survey) majorities(kind string, placeOf func(cluster.Member) string) (found []string) {
-	for _, group := range s.groups() {
+	for _, group := range byGroup(s.stores) {
 		var stores []cluster.Member
 		for _, node := range group {
 			if m, known := s.view.Member(node.Name); known {

@@ -114,6 +114,9 @@ var errUnannounced = api.Errorf(api.Unavailable, "that worker has run before, bu
 
 func (f *Fleet) worker(ctx context.Context, name string) (cluster.Member, error) {
 	m, ok := f.Node.View().Member(name)
+	if ok && m.Role == cluster.Store {
+		return m, api.Errorf(api.BadRequest, "%s is a store, not a worker: replace it by starting another under its name, or empty its whole group with `paddock store-group drain %[1]s`", name)
+	}
 	if ok && m.Role != cluster.Worker {
 		return m, api.Errorf(api.BadRequest, "%s is a %s, not a worker: it holds no tenants, and is replaced by starting another under its name", name, m.Role)
 	}
@@ -202,7 +205,7 @@ const startWait = 5 * time.Second
 // AddStores makes running stores a new group. They then fetch their share of the tenants.
 func (f *Fleet) AddStores(ctx context.Context, _ string, group api.StoreGroup) (api.StoreGroup, error) {
 	if f.Stores == nil {
-		return group, api.Errorf(api.Conflict, "this cluster keeps its data in S3, and has no stores")
+		return group, errNoStores
 	}
 	if voting.Check(group.Stores) != nil {
 		return group, api.Errorf(api.BadRequest, "a group is three different stores, or six")

@@ -186,7 +186,7 @@ func (s survey) judgeStorage(f *findings) {
 		f.risk("Try again. If it lasts, check the first group of stores.", "The stores couldn't be checked (%v).", s.unlisted)
 	}
 	var down, catchingUp []string
-	owed, explained := map[int]int{}, s.judgeStoresInNeed(f)
+	explained := s.judgeStoresInNeed(f)
 	for _, node := range s.stores {
 		switch {
 		case node.State == api.NodeDown:
@@ -194,7 +194,6 @@ func (s survey) judgeStorage(f *findings) {
 		case behind(node, s.stores, s.view) && !explained[node.Name]:
 			catchingUp = append(catchingUp, fmt.Sprintf("%s (%s)", node.Name, node.Detail))
 		}
-		owed[node.Group] = node.Owed
 	}
 	if len(down) > 0 {
 		f.risk("Start each again, or start a replacement under the same name with an empty directory.", "Stores that are down: %s.", names(down))
@@ -202,13 +201,7 @@ func (s survey) judgeStorage(f *findings) {
 	if len(catchingUp) > 0 {
 		f.risk("Wait. A store catches up by itself, once all the others of its group are running.", "Stores that are catching up: %s.", names(catchingUp))
 	}
-	slots := 0
-	for _, n := range owed {
-		slots += n
-	}
-	if slots > 0 {
-		f.note("Wait before adding another group.", "A new group of stores has %s still to fetch.", count(slots, "slot"))
-	}
+	s.judgeMoves(f)
 }
 
 // behind says whether a store is no whole copy of its group's data. A sound one also says so while a peer is down, which doesn't count.

@@ -7,6 +7,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/voting"
+	"paddock/internal/store"
 )
 
 // judgeStoresInNeed finds the stores that won't get well by waiting, and returns those that it has explained.
@@ -23,7 +24,7 @@ func (s survey) judgeStoresInNeed(f *findings) (explained map[string]bool) {
 	}
 	for _, group := range slices.Sorted(maps.Keys(waiting)) {
 		harm := "serves nothing"
-		if voting.Bears(storeNames(s.groups()[group]), waiting[group]) {
+		if voting.Bears(storeNames(slices.DeleteFunc(slices.Clone(s.stores), func(node store.NodeStatus) bool { return node.Group != group })), waiting[group]) {
 			harm = "has none to spare"
 		}
 		f.risk("Start them on their own directories: check the mounts. If those are gone for good, "+

@@ -23,6 +23,7 @@ var fieldsOf = map[string]string{
 	"POST /v1/nodes/{node}/remove":        "accept_loss",
 	"POST /v1/accept-loss":                "tenants all stores",
 	"POST /v1/store-groups":               "stores",
+	"PUT /v1/store-groups/{node}/weight":  "weight",
 	"PUT /v1/settings":                    "retention_s concurrent commit_disks",
 	"PUT /v1/tenants/{name}":              "template group",
 	"POST /v1/tenants/{name}/undelete":    "id as at_txid at_time at_tag",

@@ -9,7 +9,7 @@ import (
 // scopes has the calls that a named token can be allowed. A pattern that ends in * stands for all that
 // begin so, with any method if it has none. Any other call needs the admin token itself.
 var scopes = map[api.Scope][]string{
-	api.ScopeMonitor: {"GET /metrics", "GET /v1/status", "GET /v1/nodes", "GET /v1/can-stop", "GET /v1/upgrade", "GET /v1/clients"},
+	api.ScopeMonitor: {"GET /metrics", "GET /v1/status", "GET /v1/nodes", "GET /v1/store-groups", "GET /v1/can-stop", "GET /v1/upgrade", "GET /v1/clients"},
 	api.ScopeCreate:  {"PUT /v1/tenants/{name}", "GET /v1/templates"},
 	api.ScopeTokens:  {"/v1/tenants/{name}/tokens*"},
 	api.ScopeTenants: {
