@@ -137,6 +137,8 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [One record, and one replay](one-replay.md) | The writer, feeds, backups and the janitor share them. A periodic backup stays a pass |
 | [Stores](stores.md) | Groups of three, with the lease number as the ballot |
 | [A store's files](store-files.md) | Appended to packs |
+| [A store that restarts](store-restarts.md) | It takes what it missed from its peers' numbered logs, and checks its files in the background |
+| [Slots that can go back](store-weights.md) | The map lists each change of a weight, and stores agree only within one stay of a slot |
 | [Uploads](uploads.md) | Bounded by how promptly they end |
 | [S3](s3.md) | One object for each head, changed by compare-and-swap |
 | [Writes to S3](s3-writes.md) | One write opens a cold tenant |

@@ -45,6 +45,8 @@ during the one before. One open at a time costs 2.5 to 2.9 ms of CPU, mostly wak
 
 ## Catching up
 
+A store with a proof of its disk now [takes only what it missed](store-restarts.md).
+
 After every start a store reads both peers' whole tables, 1,024 heads a page, and joins each page with one pass over
 its own. We considered digests by slot, but 40,000 active tenants touch all 4,096 slots within a minute.
 
@@ -100,6 +102,8 @@ The next machines had two links of 66 MB/s, and 3.0 GB took 28.7 s, about 80% of
 We should have measured the links before the first fix. Four connections carried 100 MB/s over the slow one, but we kept one: that limit was a tunnel's.
 
 ## Adding a group
+
+Slots can now [go back](store-weights.md) too.
 
 The map is a head like any other, so changing it needed no new protocol, and S2 merges it with every name, so an old
 disk can't forget a seal. Slots move only to newer groups (a jump consistent hash), which makes every step safe to

@@ -1,0 +1,38 @@
+# Slots that can go back
+
+## The problem
+
+A group of stores could be added, but never drained, removed or given less than an even share. A slot only ever moved to a newer group, and much rested on that: any two maps had an order,
+a store could forget a slot for good, and each step of a move could be repeated by anyone at any time.
+
+## Options
+
+1. **Move only to newer groups, and retire a group by adding another.** No new rules, but a cluster could never shrink, and weights could only rise.
+2. **A table of 4,096 targets in the map.** Simple, but the map goes with every page of a merge, and two histories of it can't be told apart.
+3. **A list of changes, from which the targets follow.** Chosen. Each move of a slot has the number of the change that caused it, in place of the number of its group. Maps keep their order,
+   and one at rest is a few bytes. A map with no change is written as before, so level 3 is untouched.
+
+Weighted rendezvous hashing would have moved nearly every slot away from where the jump hash had put it.
+
+## What the model found
+
+We wrote down three rules for slots that return (M7 to M9), and `go run ./model -run return` refuted them twice.
+
+- A store misses a slot's whole absence, and confirms a write under its old map. It then hears of a map from the middle, and forgets the slot, write and all.
+  We had it read a quorum before it forgets, and the model held.
+- It held only because a write was one step. In two, a store applies a call before the slot leaves, and its peer confirms it after the return. The peer may have missed the adoption, so a fenced publish could succeed.
+
+One rule cures both, and the quorum read went again: stores agree only within one stay of the slot (M10).
+
+The log of changes needed a mend too. A store may still have a file from the slot's last stay, so taking it again changes nothing, and a peer that had forgotten it would never hear of it. A mover now logs whatever it counts on.
+
+## The seal
+
+Under its seal a batch of 128 slots searched all the group's heads, and copied its own. That took 2.2 s at a million heads, and would have taken over 30 s at the target, which is past the promise.
+A store now keeps its names by slot too, and a mover sizes each batch by what its first slot holds.
+
+A batch has at least one slot, so the seal grows again beyond about 30 million tenants, or 400 million files.
+
+## What is left
+
+The first group can't be removed, since every node finds the cluster through it. Moves run as fast as they can, and yield to nothing.
