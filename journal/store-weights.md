@@ -31,7 +31,7 @@ The log of changes needed a mend too. A store may still have a file from the slo
 Under its seal a batch of 128 slots searched all the group's heads, and copied its own. That took 2.2 s at a million heads, and would have taken over 30 s at the target, which is past the promise.
 A store now keeps its names by slot too, and a mover sizes each batch by what its first slot holds.
 
-A batch has at least one slot, so the seal grows again beyond about 30 million tenants, or 400 million files.
+A batch has at least one slot, so the seal grows again beyond about 8 million tenants, or 100 million files. At the target a slot has 5,000 heads and 100,000 files.
 
 ## What is left
 
