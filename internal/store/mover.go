@@ -25,7 +25,7 @@ const (
 	// Slots are sealed together, and their tenants can't open, sleep or checkpoint meanwhile. So a batch has
 	// as many as take about half a second: a head takes as long to bring as headCost files take to list.
 	slotsAtOnce  = 128
-	batchCost    = 100_000
+	batchCost    = 25_000
 	headCost     = 12
 	sizeEvery    = time.Minute
 	adoptsAtOnce = 512
