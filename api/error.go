@@ -37,6 +37,7 @@ const (
 	KeyReused        Code = "KEY_REUSED"   // the same key came with a different body
 	AnswerLost       Code = "ANSWER_LOST"  // an earlier send of this key ran, and its answer was too large to keep
 	KeyExpired       Code = "KEY_EXPIRED"  // an earlier send of this key may have been applied
+	KeyDenied        Code = "KEY_DENIED"   // the key that encrypts the tenant is denied, wrong or shredded
 	StartAfresh      Code = "START_AFRESH" // a feed can't go on from that cursor
 )
 
@@ -59,6 +60,8 @@ func (c Code) Status() int {
 		return http.StatusMethodNotAllowed
 	case AlreadyExists, Conflict, Kept, WouldLoseData:
 		return http.StatusConflict
+	case KeyDenied:
+		return http.StatusLocked
 	case StartAfresh:
 		return http.StatusGone
 	case TooLarge:

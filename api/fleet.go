@@ -72,6 +72,9 @@ type Status struct {
 	LastBackup time.Time `json:"last_backup,omitzero"`
 	// BackupLag is set while a continuous backup follows the cluster, or should.
 	BackupLag *BackupLag `json:"backup_lag,omitempty"`
+	// Encryption has the groups that are encrypted, and KeyBackups the copies of their keys.
+	Encryption []GroupEncryption `json:"encryption,omitempty"`
+	KeyBackups []KeyBackup       `json:"key_backups,omitempty"`
 }
 
 // A Problem is something that is wrong, or is being repaired.

@@ -126,6 +126,8 @@ type Import struct {
 	FloatDigits int
 	// AllowMissing, as ?allow_missing=true, lets a file in whose defaults, triggers, views or virtual tables need what Paddock lacks.
 	AllowMissing bool
+	// KMS, as ?kms=, encrypts the tenant from the start, under a master key of its own. It needs the admin token.
+	KMS string
 }
 
 // The most digits that a float has when SQL turns it into text.

@@ -5,9 +5,11 @@ import "encoding/json"
 // A Rebuild begins the restore of a whole cluster, or goes on with it.
 type Rebuild struct {
 	StoredCluster
-	Place string          `json:"place"`          // an s3:// URL, or a directory that every worker has at that path
-	Keys  *BucketKeys     `json:"keys,omitempty"` // for the workers to read the bucket with, in place of their own
-	Cut   json.RawMessage `json:"cut"`            // which state of the backup, in the format of docs/internals/storage.md
+	Place string `json:"place"` // an s3:// URL, or a directory that every worker has at that path
+	// KeyPlace is likewise where the wrapped keys are, unless that is where the place remembers.
+	KeyPlace string          `json:"key_place,omitempty"`
+	Keys     *BucketKeys     `json:"keys,omitempty"` // for the workers to read the bucket with, in place of their own
+	Cut      json.RawMessage `json:"cut"`            // which state of the backup, in the format of docs/internals/storage.md
 	// Without are names to give up, as storage spells them. A template's tenants go with it. One with a slash is a damaged part of the index.
 	Without []string `json:"without,omitempty"`
 	// KeepTokens keeps the snapshot's signing keys, and so the tenants' and monitors' tokens that were valid then.

@@ -25,6 +25,8 @@ type Tenant struct {
 	Held      Hold     `json:"held,omitempty"`      // why it takes no more until it is released
 	Usage     Usage    `json:"usage,omitzero"`
 	Kind
+	// Encryption is as of its last checkpoint.
+	Encryption Encryption `json:"encryption,omitempty"`
 	// LonePragmas are those that an earlier release remembered, and that no operator has cleared yet, such as "foreign_keys=OFF".
 	LonePragmas []string `json:"lone_pragmas,omitempty"`
 	// LegalHold is only in the answer to GET.

@@ -96,6 +96,9 @@ func importQuery(how api.Import) string {
 	if how.FloatDigits != 0 {
 		query.Set("float_digits", strconv.Itoa(how.FloatDigits))
 	}
+	if how.KMS != "" {
+		query.Set("kms", how.KMS)
+	}
 	if how.AllowMissing {
 		query.Set("allow_missing", "true")
 	}
@@ -177,12 +180,16 @@ func (c *Client) PurgeTenant(ctx context.Context, name string) error {
 
 // PurgeTenantWith is [Client.PurgeTenant], and also erases the tags that it names.
 func (c *Client) PurgeTenantWith(ctx context.Context, name string, how api.Purge) error {
-	purge := &delivery.Request{Method: http.MethodPost, Path: tenantPath(name) + "/purge"}
+	return c.erase(ctx, name, "/purge", how, nil)
+}
+
+func (c *Client) erase(ctx context.Context, name, verb string, how api.Purge, out any) error {
+	purge := &delivery.Request{Method: http.MethodPost, Path: tenantPath(name) + verb}
 	// A gateway may deliver the call after the name has been used again. A deleted or damaged tenant shows no id.
 	if t, err := c.ShowTenant(ctx, name); err == nil {
 		purge.Header = http.Header{api.HeaderTenantID: {t.ID}}
 	}
-	return c.call(ctx, purge, how, nil)
+	return c.call(ctx, purge, how, out)
 }
 
 // UndeleteTenant creates a tenant with a deleted one's content. It needs new tokens.

@@ -144,6 +144,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [Writes to S3](s3-writes.md) | One write opens a cold tenant |
 | [Large tenants](large-tenants.md) | Warm standbys, and rehearsals that fetch pages outside the turn |
 | [Erasure](erasure.md) | Freed bytes are zeroed in every layer |
+| [A key for each tenant](encryption.md) | Envelopes keep an outline in the clear, so only readers of pages need a key, and a shred destroys one head |
 | [Released data](released-data.md) | Each release's stored data is kept as a test |
 
 ## Operating

@@ -46,9 +46,14 @@ func (conn *connection) placeCommand(cmd *cobra.Command, run func(*cobra.Command
 		if err != nil {
 			return err
 		}
-		return withFix(run(cmd, place, args[1:]))
+		keys, _ := cmd.Flags().GetString("keys") // not all have that
+		return withFix(run(cmd, backup.WithKeys(place, keys), args[1:]))
 	}
 	return cmd
+}
+
+func addKeysFlag(cmd *cobra.Command) {
+	cmd.Flags().String("keys", "", "the `place` of encrypted tenants' wrapped keys (default the one that PLACE remembers)")
 }
 
 func (conn *connection) backupCluster() (*backup.Cluster, error) {
@@ -99,6 +104,7 @@ With --follow it keeps the place within seconds of the cluster, until it is stop
 	part := cmd.Flags().String("part", "1/1", "with --follow, copy one `share` of the tenants, such as 2/8 for the second of eight")
 	full := cmd.Flags().Bool("full", false, "begin with a full pass, however recent the last was")
 	days := addKeepFlag(cmd, "from now on")
+	cmd.Flags().String("keys", "", "copy encrypted tenants' wrapped keys to this other `place`, from now on")
 	return conn.placeCommand(cmd, func(cmd *cobra.Command, place backup.Place, _ []string) error {
 		share, err := parseShare(*part)
 		switch {
@@ -114,6 +120,9 @@ With --follow it keeps the place within seconds of the cluster, until it is stop
 			return err
 		}
 		defer cluster.Close()
+		if place, err = backup.RememberKeys(cmd.Context(), cluster, place); err != nil {
+			return err
+		}
 		if *full {
 			if err := backup.AskForFullPass(cmd.Context(), place); err != nil {
 				return err

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +17,7 @@ import (
 // snapshotCommand completes a command that reads one snapshot of a place.
 func (conn *connection) snapshotCommand(cmd *cobra.Command, run func(*cobra.Command, backup.Place, *backup.Snapshot, []string) error) *cobra.Command {
 	id := cmd.Flags().String("snapshot", "", "the snapshot's `id`, from 'paddock backup list' (default the latest)")
+	addKeysFlag(cmd)
 	return conn.placeCommand(cmd, func(cmd *cobra.Command, place backup.Place, args []string) error {
 		s, release, err := backup.Hold(cmd.Context(), place, *id)
 		if err != nil {
@@ -159,11 +161,27 @@ tenant, as after an import: it needs new tokens, and its history starts again.`,
 		metered, stop := showReading(cmd, "Restoring", tenant, tenant.Size)
 		how := api.Import{Has: has, Hold: has == "" || tenant.Held, MaxBytes: tenant.Size, Limits: tenant.Limits, AllowMissing: true}
 		how.Group, how.Branch = cmp.Or(*into, tenant.Group), tenant.Branch && has == ""
-		t, err := c.ImportTenantWith(cmd.Context(), name, how, metered)
+		how.KMS, err = masterOfCopy(cmd.Context(), c, tenant, how.Group)
+		var t api.Tenant
+		if err == nil {
+			t, err = c.ImportTenantWith(cmd.Context(), name, how, metered)
+		}
 		stop()
 		if err != nil {
 			return err
 		}
 		return conn.printLine(cmd, t, "Created %s, of %s.%s", t.Name, bytesText(t.SizeBytes), heldNote(t))
 	})
+}
+
+// masterOfCopy returns the master key that a restored copy needs of its own, so that it stays encrypted, and its customer can still deny it.
+func masterOfCopy(ctx context.Context, c *client.Client, tenant backup.Copy, group string) (string, error) {
+	if tenant.Key.KMS == "" || tenant.Key.Own {
+		return tenant.Key.KMS, nil
+	}
+	g, err := c.GroupEncryption(ctx, group)
+	if g.KMS != "" {
+		return "", err
+	}
+	return tenant.Key.KMS, err
 }

@@ -32,6 +32,7 @@ again with the new token to see the end.`,
 	cmd.Flags().StringArrayVar(&o.Without, "without", nil, "finish without a `name` that can't be restored; may be repeated")
 	cmd.Flags().BoolVar(&o.LendKeys, "lend-keys", false, "send this command's keys for the bucket to the workers, which keep them, encrypted, until all is copied")
 	cmd.Flags().BoolVar(&o.NoFence, "no-fence", false, "let the old cluster go on backing up to the place: for a rehearsal, or a place that is read-only")
+	addKeysFlag(cmd)
 	cmd.PreRun = func(cmd *cobra.Command, args []string) {
 		if o.Location = args[0]; cmd.Flag("keep-tokens").Changed {
 			o.KeepTokens = keep

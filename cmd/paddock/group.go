@@ -23,7 +23,7 @@ func init() {
   paddock tenant create accounts --group directory`,
 	}
 	conn := addConnectFlags(cmd)
-	root.AddCommand(group(cmd, conn.groupCreate(), conn.groupList(), conn.groupLimits(), conn.groupDelete()))
+	root.AddCommand(group(cmd, conn.groupCreate(), conn.groupList(), conn.groupLimits(), conn.groupEncrypt(), conn.groupDelete()))
 }
 
 func (conn *connection) groupCreate() *cobra.Command {

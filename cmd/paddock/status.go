@@ -48,6 +48,7 @@ func init() {
 			if lag := status.BackupLag; lag != nil && !lag.Until.IsZero() {
 				fmt.Fprintf(w, "The continuous backup has every commit from before %s, %.0f s ago.\n", lag.Until.Format(time.RFC3339), math.Ceil(lag.Seconds))
 			}
+			printEncryption(w, status)
 			for _, problem := range status.Problems {
 				fmt.Fprintf(w, "\n- %s\n  %s\n", problem.What, problem.Do)
 				if *all && len(problem.Tenants) > 0 {

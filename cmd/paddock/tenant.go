@@ -26,7 +26,7 @@ func init() {
 		conn.tenantCreate(), conn.tenantList(), conn.tenantShow(), conn.tenantMove(), conn.tenantSleep(),
 		conn.tenantTop(), conn.tenantActivity(), conn.tenantCancel(),
 		conn.tenantDelete(), conn.tenantUndelete(), conn.tenantDeleted(), conn.tenantLegalHold(), conn.tenantUsage(),
-		conn.tenantToken(), conn.tenantRevoke(), conn.tenantLimits(),
+		conn.tenantToken(), conn.tenantRevoke(), conn.tenantLimits(), conn.tenantKey(), conn.tenantShred(),
 		conn.tenantImport(), conn.tenantExport(), conn.tenantFork(), conn.tenantRestore(),
 	))
 }
@@ -128,6 +128,9 @@ func (conn *connection) tenantShow() *cobra.Command {
 					refused = "migration"
 				}
 				fmt.Fprintf(w, "Held\t%s: it takes no %s until `paddock migrate release`\n", t.Held, refused)
+			}
+			if t.Encryption != "" {
+				fmt.Fprintf(w, "Encryption\t%s\n", encryptionText[t.Encryption])
 			}
 			if h := t.LegalHold; h != nil {
 				fmt.Fprintf(w, "Legal hold\tsince %s: %s\n", h.Since.Format(time.RFC3339), h.Reason)

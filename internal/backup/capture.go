@@ -33,6 +33,7 @@ type copier struct {
 	log       *slog.Logger
 	budget    budget
 	auditor   *auditor
+	keys      keyCopier
 	present   keySet // what the place had at the start; nil takes it to have all that its entries name
 	templates templateSet
 	// described says how recent the place's copies are. It has the cluster as of them, since a tenant's group may be deleted with it.
@@ -44,7 +45,7 @@ type copier struct {
 }
 
 func newCopier(cluster *Cluster, place Place, log *slog.Logger) *copier {
-	return &copier{cluster: cluster, place: place, log: log, budget: newBudget(), auditor: newAuditor(place), templates: templateSet{lacked: map[lease.TenantID]string{}}}
+	return &copier{cluster: cluster, place: place, log: log, budget: newBudget(), auditor: newAuditor(place), keys: keyCopier{cluster, keyFinder(place, nil)}, templates: templateSet{lacked: map[lease.TenantID]string{}}}
 }
 
 func (c *copier) lost(key string) bool { return c.present != nil && !c.present.has(key) }
@@ -171,6 +172,11 @@ func (c *capture) copyAndJudge(ctx context.Context, e entry, stored api.StoredTa
 	template, err := c.template(ctx, manifest.Template, c.run) // the place must never have a tenant without it
 	if err != nil {
 		return entry{}, err
+	}
+	if key := e.keyName(c.name); key != "" && key != c.was.keyName(c.name) { // nor without its key
+		if err := c.keys.copyOne(ctx, key); err != nil {
+			return entry{}, err
+		}
 	}
 	listed, lacking := map[string]bool{}, []file(nil)
 	for _, f := range stored.Files {

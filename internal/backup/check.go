@@ -27,13 +27,25 @@ type Problem struct {
 }
 
 // Check reads every file of the snapshot, compares it with its checksum, and judges each copy as a run does.
-// With pages it also puts together each tenant's every page, as a restore would.
+// With pages it also puts together each tenant's every page, as a restore would. Only that needs the key services.
+// It passes over the tenants that have been shredded.
 func (r *Reader) Check(ctx context.Context, pages bool) ([]Problem, error) {
 	auditor := newAuditor(r.place)
 	budget := newBudget()
-	return (&source{place: r.place}).problems(ctx, r.snapshot, func(ctx context.Context, e entry) error {
+	if r.record.Encrypts() { // its absence is no fault of the data's place
+		if _, err := r.keys.open(ctx); err != nil && !errors.Is(err, errNoKeyPlace) {
+			return nil, err
+		}
+	}
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	problems, err := (&source{place: r.place}).problems(ctx, r.snapshot, func(ctx context.Context, e entry) error {
 		q := audited{entry: e, template: findTemplate(e.manifest().Template, r.files.entry), atHand: newSmallFiles()}
-		err := budget.each(ctx, e.Files, func(ctx context.Context, f *file) error {
+		key, err := r.keys.recordOf(ctx, e)
+		if err != nil || key.Shredded {
+			return err
+		}
+		err = budget.each(ctx, e.Files, func(ctx context.Context, f *file) error {
 			data, err := e.readFile(ctx, r.place, *f)
 			q.atHand.offer(f.Name, data)
 			return err
@@ -44,7 +56,7 @@ func (r *Reader) Check(ctx context.Context, pages bool) ([]Problem, error) {
 				err = fmt.Errorf("part of its history: %w", v.history)
 			}
 		}
-		if err == nil && (pages || len(e.Log) > 0) && lease.ValidName(e.Name) { // only a replay checks a log
+		if err == nil && (pages || len(e.Log) > 0 && !key.Live()) && lease.ValidName(e.Name) { // only a replay checks a log
 			err = r.read(ctx, e, api.Point{}, tags.Tag{}, func(c Copy) (err error) {
 				if pages {
 					_, err = io.Copy(io.Discard, c)
@@ -52,8 +64,12 @@ func (r *Reader) Check(ctx context.Context, pages bool) ([]Problem, error) {
 				return err
 			})
 		}
+		if api.CodeOf(err) == api.Unavailable { // and neither is a key service's
+			giveUp(err)
+		}
 		return err
 	})
+	return problems, cmp.Or(context.Cause(ctx), err)
 }
 
 // unsound returns the names whose files are as they were copied, but don't give their content. It passes over those that were given up.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"paddock/api"
+	"paddock/internal/base/crypt"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/level"
 	"paddock/internal/base/parallel"
@@ -203,7 +204,13 @@ func (r *Reader) tagsOf(ctx context.Context, name string) (all []tagged, _ error
 		if err != nil {
 			return nil, err
 		}
-		table, err := tags.Read(ctx, pagefile.Uncached(e.reader(r.place, newSmallFiles())), s.Manifest.Tags)
+		var key *crypt.Key
+		if s.Manifest.Tags.Table != (pagefile.Block{}) {
+			if key, err = r.cache.Key(ctx, e.Name, e.head); err != nil {
+				return nil, err
+			}
+		}
+		table, err := tags.Read(ctx, pagefile.UncachedWith(e.reader(r.place, newSmallFiles()), key), s.Manifest.Tags)
 		if err != nil {
 			return nil, err
 		}

@@ -21,7 +21,7 @@ import (
 var progressPolls = backoff.Policy{First: 50 * time.Millisecond, Last: time.Second}
 
 // OpenForWorker opens the backup that an [api.Rebuild] names.
-func OpenForWorker(ctx context.Context, location string, keys *api.BucketKeys, encodedCut []byte, without []string) (restore.Backup, error) {
+func OpenForWorker(ctx context.Context, location, keyPlace string, keys *api.BucketKeys, encodedCut []byte, without []string) (restore.Backup, error) {
 	var cut Cut
 	if err := json.Unmarshal(encodedCut, &cut); err != nil {
 		return nil, err
@@ -35,7 +35,8 @@ func OpenForWorker(ctx context.Context, location string, keys *api.BucketKeys, e
 		return nil, err
 	}
 	view.giveUp(without)
-	return view, nil
+	view.keys, err = viewKeys(ctx, WithKeys(place, keyPlace), keys)
+	return view, err
 }
 
 // RestoreOptions are an operator's choices for [BeginRestore].
@@ -84,9 +85,10 @@ func BeginRestore(ctx context.Context, cluster *Cluster, place Place, o RestoreO
 	if err != nil {
 		return nil, err
 	}
+	place, keyPlace := withoutKeys(place)
 	r := &Restore{cluster: cluster, place: place, by: into.Storage, without: o.Without}
 	order, err := o.order(ctx, place)
-	if err != nil {
+	if order.KeyPlace = keyPlace; err != nil {
 		return nil, err
 	}
 	if r.Repeated = begun.Cut != nil && slices.Contains([]string{"", Newest, begun.Snapshot}, o.Snapshot); r.Repeated {

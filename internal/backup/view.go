@@ -26,6 +26,7 @@ const cachedBytes = 128 << 20
 type View struct {
 	source
 	snapshot *Snapshot
+	keys     viewedKeys // set only for a worker
 	plans    func() map[string]*migrate.Plan
 	without  []string // what a restore has given up
 	retired  sync.Map // for each template that a tenant has named, a bool
@@ -112,6 +113,8 @@ func (v *View) After(ctx context.Context, templates bool, name string) iter.Seq2
 
 func (v *View) found(e entry) restore.Found {
 	f := restore.Found{Name: e.Name, Head: e.head, Log: e.Log, Data: viewed{v.place, e}, Lagging: v.lagging(e)}
+	f.Key = e.keyName(e.Name)
+	f.Shredded = v.keys.shredded[f.Key]
 	for _, file := range e.Files {
 		f.Files = append(f.Files, storage.File{Name: file.Name, Size: file.Size})
 	}

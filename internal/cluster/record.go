@@ -52,6 +52,11 @@ type Record struct {
 	EndedTags  []TagID                   `json:"ended_tags,omitempty"`
 	LegalHolds map[string]*api.LegalHold `json:"legal_holds,omitempty"` // by tenant
 
+	// These count only from level 4: see encryption.go.
+	Encryption map[string]Encryption `json:"encryption,omitempty"` // by the stored names of groups
+	KeyChanges KeyChanges            `json:"key_changes,omitzero"`
+	KeyBackups []api.KeyBackup       `json:"key_backups,omitempty"`
+
 	Clients ClientRules `json:"clients,omitempty"`
 
 	Backup    Backup `json:"backup,omitzero"`
@@ -138,6 +143,10 @@ func (r *Record) Adopt(from Record) {
 	from.Backup, from.Restoring, from.Restored, from.Restore, from.Used = r.Backup, r.Restoring, r.Restored, r.Restore, r.Used
 	from.Series, from.PastEras, from.GivenUp, from.Ended = r.Series, r.PastEras, r.GivenUp, r.Ended
 	from.StoreLosses, from.Rewound, from.Confirmed = r.StoreLosses, r.Rewound, r.Confirmed
+	from.Encryption = maps.Clone(from.Encryption)
+	for group, e := range from.Encryption {
+		from.Encryption[group] = e.Unswept()
+	}
 	*r = from
 }
 

@@ -11,10 +11,11 @@ import (
 
 // A Source is a backup, as workers find it.
 type Source struct {
-	Place   string          `json:"place"`
-	Keys    []byte          `json:"keys,omitempty"`    // for a bucket, sealed with the cluster's secret; without them each worker uses its own
-	Cut     json.RawMessage `json:"cut"`               // encoded by package backup
-	Without []string        `json:"without,omitempty"` // what any run of the command gave up
+	Place    string          `json:"place"`
+	KeyPlace string          `json:"key_place,omitempty"`
+	Keys     []byte          `json:"keys,omitempty"`    // for a bucket, sealed with the cluster's secret; without them each worker uses its own
+	Cut      json.RawMessage `json:"cut"`               // encoded by package backup
+	Without  []string        `json:"without,omitempty"` // what any run of the command gave up
 }
 
 // A Restore is the order to restore a backup. It stays in the record until the command has reported the end.
@@ -62,6 +63,9 @@ func (r *Record) EndCopying() {
 		order.Keys = nil
 		r.Restoring, r.Restored, r.Restore = "", r.Restoring, &order
 		r.Lowerings++ // the heads' sweep times may go by a longer retention, and the janitor has yet to see them
+		if r.Encrypts() {
+			r.KeyChanges.Note("") // a backup of the keys may have listed only those that were copied by then
+		}
 	}
 }
 

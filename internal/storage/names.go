@@ -27,6 +27,8 @@ const (
 
 	// TemplatePrefix, with a template's name, has a head and files like a cold tenant's (tenant/provision).
 	TemplatePrefix = ".template."
+	// KeyPrefix, with a tenant's name, a dot and an id, has one wrapped key (worker/keys). It is kept by the tenant's own group of stores.
+	KeyPrefix = ".key."
 	// DeletedPrefix starts the name of the record of a deleted tenant (tenant/deleted).
 	DeletedPrefix = ".deleted."
 	// ExpiryPrefix starts the name of a reminder that a tenant expires (tenant/history).
@@ -44,8 +46,8 @@ const (
 	CheckedStartsName = ".starts"
 	// InspectedName has the last inspection of damaged tenants (front/admin).
 	InspectedName = ".inspected"
-	// AuditPrefix starts the names of the audit log (front/audit). Every worker writes there, so these alone are spread
-	// over the groups of stores as tenants are. The others all stay in the first group.
+	// AuditPrefix starts the names of the audit log (front/audit). Every worker writes there, so these are spread
+	// over the groups of stores as tenants are. The others, but for keys, all stay in the first group.
 	AuditPrefix = ".audit-"
 	// FormerAuditPrefix is where earlier releases kept the audit log, in the first group.
 	FormerAuditPrefix = ".audit."
@@ -63,3 +65,6 @@ func Tracked(name string) bool {
 	tenant, born, _ := strings.Cut(rest, ".")
 	return lease.ValidName(tenant) && lease.ValidName(born)
 }
+
+// IsKey says whether a head's name is a wrapped key's.
+func IsKey(name string) bool { return strings.HasPrefix(name, KeyPrefix) }

@@ -34,7 +34,7 @@ type Config struct {
 	OnHost            int   // workers that share the machine, and so the defaults of those two
 
 	// OpenBackup opens the backup that a restore of the whole cluster names. Without keys it uses the worker's own.
-	OpenBackup func(ctx context.Context, place string, keys *api.BucketKeys, cut []byte, without []string) (restore.Backup, error)
+	OpenBackup func(ctx context.Context, place, keyPlace string, keys *api.BucketKeys, cut []byte, without []string) (restore.Backup, error)
 }
 
 func (c *Config) check() error {

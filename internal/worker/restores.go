@@ -38,7 +38,7 @@ func (w *worker) runRestores() {
 
 // planRestore returns what the cluster record is to say of an order, if this worker can read its backup.
 func (w *worker) planRestore(ctx context.Context, order api.Rebuild) (cluster.Restore, error) {
-	plan := cluster.Restore{Source: cluster.Source{Place: order.Place, Cut: order.Cut, Without: order.Without}}
+	plan := cluster.Restore{Source: cluster.Source{Place: order.Place, KeyPlace: order.KeyPlace, Cut: order.Cut, Without: order.Without}}
 	if order.Keys != nil {
 		text, err := json.Marshal(order.Keys)
 		if err != nil {
@@ -66,7 +66,7 @@ func (w *worker) openBackup(ctx context.Context, from cluster.Source) (restore.B
 			return nil, fmt.Errorf("the keys that were lent: %w", err)
 		}
 	}
-	return w.OpenBackup(ctx, from.Place, keys, from.Cut, from.Without)
+	return w.OpenBackup(ctx, from.Place, from.KeyPlace, keys, from.Cut, from.Without)
 }
 
 // revive returns the content with which a backup's tenant comes back.
@@ -77,7 +77,7 @@ func (w *worker) revive(ctx context.Context, f restore.Found, claim func() (leas
 		}
 	}
 	content, err := replay.Fold(ctx, w.pages, f.Name, f.Head, f.Log, claim)
-	if errors.Is(err, pages.ErrCorrupt) || errors.Is(err, storage.ErrNoFile) {
+	if errors.Is(err, pages.ErrCorrupt) || errors.Is(err, storage.ErrNoFile) || api.CodeOf(err) == api.KeyDenied {
 		err = fmt.Errorf("%w: %w", restore.ErrDamaged, err)
 	}
 	if f.Lagging != nil {

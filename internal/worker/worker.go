@@ -42,6 +42,7 @@ import (
 	"paddock/internal/worker/front/entry"
 	"paddock/internal/worker/front/httpapi"
 	"paddock/internal/worker/front/router"
+	"paddock/internal/worker/keys"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/past"
 	"paddock/internal/worker/replication"
@@ -82,6 +83,7 @@ type worker struct {
 	ledger    *notices.Ledger
 
 	restorer *restore.Restorer
+	ring     *keys.Ring
 
 	pages       *pages.Cache
 	engine      *engine.Engine
@@ -179,6 +181,7 @@ func (w *worker) join(ctx context.Context) (err error) {
 	w.storage = w.outbox.Watch(w.ledger.Watch(w.restorer))
 	w.clock = w.node.FollowTime()
 	w.tokens = w.followKeys()
+	w.ring = w.newRing()
 	return nil
 }
 
@@ -190,7 +193,7 @@ func (w *worker) openData(context.Context) (err error) {
 		return err
 	}
 	if w.pages, err = pages.NewCache(pages.Config{
-		Storage: w.storage, Clock: w.clock, Dir: w.pagesDir(),
+		Storage: w.storage, Keys: w.ring, Clock: w.clock, Dir: w.pagesDir(),
 		MemoryBytes: w.budget.pages, DiskBytes: w.budget.cacheDisk, Metrics: w.Node.Metrics,
 	}); err != nil {
 		return err
@@ -209,6 +212,7 @@ func (w *worker) openData(context.Context) (err error) {
 	}
 	w.converter = convert.Converter{Engine: w.engine, Young: func() bool { return w.records.Current().Young(w.Node.Cluster) }}
 	w.provisioner = provision.New(w.storage, w.pages, temp, w.converter.Check)
+	w.provisioner.NewKey = w.ring.ForNew
 	w.provisioner.Editor, w.provisioner.Admit = w.converter, tenant.CheckOrigin(w.engine, w.records)
 	return nil
 }
@@ -218,7 +222,7 @@ func (w *worker) startTenants(ctx context.Context) (err error) {
 	w.sealer = w.newSealer()
 	w.host = tenant.New(tenant.Config{
 		AuditSchema: w.events.BeginSchema,
-		Node:        w.Node.Name, Storage: w.storage, Pages: w.pages, Engine: w.engine, Converter: w.converter, Sealer: w.sealer, Clock: w.clock,
+		Node:        w.Node.Name, Storage: w.storage, Pages: w.pages, Keys: w.ring, Engine: w.engine, Converter: w.converter, Sealer: w.sealer, Clock: w.clock,
 		Cluster: hostCluster{w.records, w.node}, Tokens: w.tokens, Plans: hostPlans{w.records, w.eras}, Clients: w.records,
 		Recovering:    w.node.Peers().Health().Recovering,
 		ReceiptMemory: w.budget.receipts, CopyMemory: w.budget.copies, TempDir: w.tempDir(), Crowded: w.budget.crowded, Note: w.ledger.Note, Outbox: w.outbox,
@@ -278,6 +282,7 @@ func (w *worker) startChores(context.Context) error {
 	w.tasks.Go(func() { w.migrations.Run(w.ctx) })
 	w.tasks.Go(func() { w.keepReserve(w.ctx) })
 	w.tasks.Go(w.runRestores)
+	w.tendKeys()
 	w.tasks.Go(func() { standstill.Watch(w.ctx) })
 	w.watchDisk()
 	if w.Balance {
@@ -315,7 +320,7 @@ func (w *worker) serveClients(context.Context) error {
 	}
 	fleet := admin.NewFleet(admin.FleetConfig{
 		Node: w.node, Records: w.records, Storage: w.storage, Stores: w.stores, Pages: w.pages, Tokens: w.tokens, Host: w.host,
-		Replicas: w.replicator, PlanRestore: w.planRestore,
+		Replicas: w.replicator, PlanRestore: w.planRestore, Ring: w.ring,
 	})
 	w.runUntilClosed(w.events.Run) // and so until the server has answered its last request
 	w.tenants = &admin.Tenants{

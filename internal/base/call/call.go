@@ -46,6 +46,7 @@ const (
 	Query                       // one tenant's part of a query or a fix across tenants; the body and the answer are package job's
 	Tail                        // the body is a txid, and the answer package commits' Tail after it
 	Tag                         // from level 4; the body is package history's Order, and the answer an api.Tag
+	Encrypt                     // from level 4; the body is an api.MasterKey, which is empty for the group's
 )
 
 // SQL says whether the operation is one of Hrana's.

@@ -35,6 +35,7 @@ const (
 	Endings
 	Recall
 	Chore
+	Keys
 
 	kindCount
 )

@@ -16,6 +16,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"paddock/api"
+	"paddock/internal/base/crypt"
 	"paddock/internal/base/httpconn"
 	"paddock/internal/base/mux"
 	"paddock/internal/base/room"
@@ -71,6 +72,7 @@ type Proxy struct {
 
 // New returns a proxy that isn't listening yet.
 func New(config Config) (*Proxy, error) {
+	crypt.EncryptScratch() // it can't tell whose large answers it keeps on its disk
 	site, err := httpconn.NewSite("", config.PublicURL)
 	if err != nil {
 		return nil, err

@@ -98,6 +98,14 @@ func (b Bucket) ReadAt(ctx context.Context, key string, offset int64, dst []byte
 // Delete removes an object. A bucket with versioning keeps its versions.
 func (b Bucket) Delete(ctx context.Context, key string) error { return b.s.unlink(ctx, key) }
 
+// Erase is Delete with the versions. It also finishes what an earlier call left of the objects whose keys have the prefix.
+func (b Bucket) Erase(ctx context.Context, key, prefix string) error {
+	if err := b.s.unlink(ctx, key); err != nil {
+		return err
+	}
+	return b.s.eraseDeleted(ctx, prefix)
+}
+
 // A Tier is what an object's storage class says about reading it.
 type Tier int
 

@@ -168,7 +168,11 @@ func (s *Storage) Claim(ctx context.Context, name string, n lease.Number) (lease
 
 // Publish implements [storage.Storage].
 func (s *Storage) Publish(ctx context.Context, name string, head lease.Head, _ ...storage.PublishOption) error {
-	return s.publish(ctx, name, func(old storage.State) (storage.State, bool) { return old.Publish(head) })
+	err := s.publish(ctx, name, func(old storage.State) (storage.State, bool) { return old.Publish(head) })
+	if err == nil && head.Deleted && storage.IsKey(name) { // it has been shredded
+		err = s.eraseEarlier(ctx, headsFolder+name)
+	}
+	return err
 }
 
 // Reopen implements [storage.Storage].

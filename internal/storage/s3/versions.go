@@ -20,7 +20,12 @@ func (s *Storage) eraseDeleted(ctx context.Context, prefix string) error {
 		return nil
 	}
 	contents, markers, err := s.deletedVersions(ctx, prefix)
-	for _, versions := range [][]version{contents, markers} { // in this order, so that nothing shows again
+	return s.eraseVersions(ctx, err, contents, markers) // in this order, so that nothing shows again
+}
+
+// eraseVersions goes through the lists in turn, unless it is given the error of their listing.
+func (s *Storage) eraseVersions(ctx context.Context, err error, lists ...[]version) error {
+	for _, versions := range lists {
 		if err != nil {
 			break
 		}
@@ -37,8 +42,7 @@ func (s *Storage) eraseDeleted(ctx context.Context, prefix string) error {
 	return nil
 }
 
-func (s *Storage) deletedVersions(ctx context.Context, prefix string) (contents, markers []version, _ error) {
-	deleted := map[string]bool{}
+func (s *Storage) listVersions(ctx context.Context, prefix string, visit func(*s3.ListObjectVersionsOutput)) error {
 	in := &s3.ListObjectVersionsInput{Bucket: s.bucket, Prefix: s.key(prefix)}
 	for more := true; more; {
 		var page *s3.ListObjectVersionsOutput
@@ -48,9 +52,17 @@ func (s *Storage) deletedVersions(ctx context.Context, prefix string) (contents,
 			}
 			return checkListing(page.IsTruncated, page.NextKeyMarker)
 		}); err != nil {
-			return nil, nil, err
+			return err
 		}
 		more, in.KeyMarker, in.VersionIdMarker = *page.IsTruncated, page.NextKeyMarker, page.NextVersionIdMarker
+		visit(page)
+	}
+	return nil
+}
+
+func (s *Storage) deletedVersions(ctx context.Context, prefix string) (contents, markers []version, _ error) {
+	deleted := map[string]bool{}
+	err := s.listVersions(ctx, prefix, func(page *s3.ListObjectVersionsOutput) {
 		for _, v := range page.Versions {
 			contents = append(contents, version{v.Key, v.VersionId})
 		}
@@ -60,7 +72,27 @@ func (s *Storage) deletedVersions(ctx context.Context, prefix string) (contents,
 				deleted[aws.ToString(m.Key)] = true
 			}
 		}
-	}
+	})
 	exists := func(v version) bool { return !deleted[aws.ToString(v.key)] }
-	return slices.DeleteFunc(contents, exists), slices.DeleteFunc(markers, exists), nil
+	return slices.DeleteFunc(contents, exists), slices.DeleteFunc(markers, exists), err
+}
+
+// eraseEarlier removes for good all the versions of an object but the present one.
+func (s *Storage) eraseEarlier(ctx context.Context, key string) error {
+	var present *s3.HeadObjectOutput
+	if err := s.retry(ctx, 0, func(ctx context.Context) (err error) {
+		present, err = s.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: s.bucket, Key: s.key(key)})
+		return err
+	}); err != nil || present.VersionId == nil {
+		return err
+	}
+	var earlier []version
+	err := s.listVersions(ctx, key, func(page *s3.ListObjectVersionsOutput) {
+		for _, v := range page.Versions {
+			if aws.ToString(v.Key) == *s.key(key) && !aws.ToBool(v.IsLatest) {
+				earlier = append(earlier, version{v.Key, v.VersionId})
+			}
+		}
+	})
+	return s.eraseVersions(ctx, err, earlier)
 }

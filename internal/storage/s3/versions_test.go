@@ -48,6 +48,23 @@ func testVersioning(t *testing.T, server string) {
 	must(t, open(t, server, "versions").DeleteFiles(ctx, "t", 1, nil))
 	wantVersions("kept")
 
+	// Neither storage nor the keys' backup keeps an earlier version of a key that was shredded.
+	versionsOf := func(prefix string) int {
+		out, err := s.client.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{Bucket: s.bucket, Prefix: s.key(prefix)})
+		must(t, err)
+		return len(out.Versions)
+	}
+	for seq := range uint64(3) {
+		head := storagetest.Head(1, seq+1)
+		head.Deleted = seq == 2
+		must(t, s.Publish(ctx, storage.KeyPrefix+"t.1", head))
+		must(t, Bucket{s}.Put(ctx, "keys/t/1.0", []byte("wrapped")))
+	}
+	must(t, Bucket{s}.Erase(ctx, "keys/t/1.0", "keys/t/1."))
+	if stored, copied := versionsOf(headsFolder+storage.KeyPrefix), versionsOf("keys/"); stored != 1 || copied != 0 {
+		t.Errorf("storage has %d versions of a shredded key's head, and its backup %d", stored, copied)
+	}
+
 	names := []string{"a", "a-b", "a-b-c", "a-b-d", "a-c", "a0", "b", "b-a", "c-d"}
 	for _, name := range names {
 		must(t, s.Publish(ctx, name, storagetest.Head(1, 1)))

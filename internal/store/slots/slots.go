@@ -25,13 +25,16 @@ const (
 
 // Pinned says whether a name is one of Paddock's own that share slot 0, which never leaves the first group.
 func Pinned(name string) bool {
-	return strings.HasPrefix(name, ".") && !strings.HasPrefix(name, storage.AuditPrefix)
+	return strings.HasPrefix(name, ".") && !strings.HasPrefix(name, storage.AuditPrefix) && !storage.IsKey(name)
 }
 
 // Of returns a name's slot.
 func Of(name string) int {
 	if Pinned(name) {
 		return 0
+	}
+	if rest, isKey := strings.CutPrefix(name, storage.KeyPrefix); isKey { // so a tenant needs only one group, and is lost only with that
+		name, _, _ = strings.Cut(rest, ".")
 	}
 	return int(xxhash.Sum64String(name) % Count)
 }

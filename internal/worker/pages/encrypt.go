@@ -111,6 +111,12 @@ func (db *DB) Key() *crypt.Key { return db.files.Key() }
 // Key is that of the writer's database.
 func (w *Writer) Key() *crypt.Key { return w.db.Key() }
 
+// Key is that of the snapshot's database.
+func (s *Snapshot) Key() *crypt.Key { return s.db.Key() }
+
+// Name returns that of the snapshot's tenant.
+func (s *Snapshot) Name() string { return s.db.files.Name() }
+
 // NameKey has the next checkpoint's manifest name a key, unless it has one. It returns the one that is named.
 func (db *DB) NameKey(ctx context.Context, id crypt.KeyID) (crypt.KeyID, error) {
 	if err := db.archive.acquire(ctx); err != nil {

@@ -111,7 +111,10 @@ func (r *read) serve(ctx context.Context) {
 		return
 	}
 	r.requests.Inc()
-	last, err := r.run(ctx, v)
+	var last []byte
+	if err = v.pages.Key().Withdrawn(); err == nil { // SQLite may have the pages that it needs
+		last, err = r.run(ctx, v)
+	}
 	r.views.leave(key, v, errors.Is(err, storage.ErrNoFile) || v.pages.Err() != nil)
 	if err == nil {
 		err = r.recheck(context.WithoutCancel(ctx)) // a cursor outlives its caller's context

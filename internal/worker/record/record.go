@@ -74,8 +74,9 @@ func (e *Encoder) finish(r Record, plain []byte, key *crypt.Key) []byte {
 	if cap(plain) <= maxKept {
 		e.plain = plain
 	}
-	finished, shorter := plain, false
+	finished := plain
 	if r.Settings == nil {
+		var shorter bool
 		if e.compressed, shorter = compress(e.compressed[:0], plain); shorter {
 			finished = e.compressed
 		}

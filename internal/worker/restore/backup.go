@@ -22,6 +22,10 @@ type Backup interface {
 	Find(ctx context.Context, name string) (_ Found, ok bool, _ error)
 	// After yields the tenants, or the templates, that follow a name, in order. An error ends it.
 	After(ctx context.Context, templates bool, name string) iter.Seq2[Found, error]
+	// Key returns the head of a wrapped key, which may have been shredded. Unlike the rest, that may change while the restore runs.
+	Key(ctx context.Context, name string) (_ lease.Head, ok bool, _ error)
+	// KeyNames yields the names of all those that follow one, in an order of its own. None follows any other name but "".
+	KeyNames(ctx context.Context, after string) iter.Seq2[string, error]
 	// Splits returns names, in order, that cut the tenants into ranges of about the same length.
 	Splits() []string
 }
@@ -32,6 +36,9 @@ type Found struct {
 	Head  lease.Head     // its last checkpoint
 	Log   [][]byte       // the records after that, with no gap
 	Files []storage.File // all that the head and the records name
+	// Key is the name of its wrapped key, if it has one. A tenant whose key was Shredded is left out.
+	Key      string
+	Shredded bool
 	// Lagging is set if the copy may lack the rollback of a migration. It turns the settings after the last record into those to restore.
 	Lagging func(settings []byte) []byte
 	Data

@@ -58,6 +58,14 @@ const (
 
 // restore copies a name, after its template. It tries a few times, since a busy tenant's lease may change meanwhile.
 func (c *copier) restore(ctx context.Context, f Found) (result outcome, err error) {
+	if storage.IsKey(f.Name) {
+		return copied, c.restoreKey(ctx, f.Name)
+	}
+	if f.Key != "" && !c.from.leavesOut(f) {
+		if err := c.restoreKey(ctx, f.Key); err != nil {
+			return 0, err
+		}
+	}
 	if template := f.manifest().Template; template.Name != "" && !c.from.leavesOut(f) {
 		if err := c.restoreTemplate(ctx, template); err != nil {
 			return 0, fmt.Errorf("it needs %s, and goes with that: %w", template.Name, err)

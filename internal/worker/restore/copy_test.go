@@ -127,6 +127,10 @@ type row struct {
 	names []Found
 }
 
+func (row) KeyNames(context.Context, string) iter.Seq2[string, error] {
+	return func(func(string, error) bool) {}
+}
+
 func (r row) After(context.Context, bool, string) iter.Seq2[Found, error] {
 	return func(yield func(Found, error) bool) {
 		for _, f := range r.names {

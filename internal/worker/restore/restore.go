@@ -120,9 +120,9 @@ func share[T any](ctx context.Context, flights *singleflight.Group, key string, 
 	})
 }
 
-// leavesOut says whether the operator has given up a name, or its template.
+// leavesOut says whether the operator has given up a name or its template, or has shredded it.
 func (s *source) leavesOut(f Found) bool {
-	return len(s.Without) > 0 && (slices.Contains(s.Without, f.Name) || slices.Contains(s.Without, f.manifest().Template.Name))
+	return f.Shredded || len(s.Without) > 0 && (slices.Contains(s.Without, f.Name) || slices.Contains(s.Without, f.manifest().Template.Name))
 }
 
 func (f Found) manifest() pagefile.Manifest {

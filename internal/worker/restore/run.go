@@ -173,7 +173,7 @@ func (w *round) batch(ctx context.Context, share int, before progress) (progress
 
 func (o outcome) tally(f Found) (t api.RestoreTally) {
 	switch {
-	case storage.IsTemplate(f.Name):
+	case storage.IsTemplate(f.Name) || storage.IsKey(f.Name):
 	case o == leftOut:
 		return api.RestoreTally{LeftOut: 1, SomeLeftOut: []string{f.Name}}
 	case o == keptAsIs:

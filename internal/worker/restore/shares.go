@@ -17,7 +17,7 @@ import (
 	"paddock/internal/storage"
 )
 
-// The copying is divided into shares, each of which one worker does at a time. The first has the templates. Each other
+// The copying is divided into shares, each of which one worker does at a time. The first has the keys and the templates. Each other
 // has a range of the tenants, or if there are few ranges, those in a range that have one hash.
 const (
 	mostRanges  = 1024
@@ -41,7 +41,7 @@ func divide(splits []string) (ranges, hashes int) {
 // namesOf yields the names of a share that follow after.
 func namesOf(ctx context.Context, b Backup, share int, after string) iter.Seq2[Found, error] {
 	if share == 0 {
-		return b.After(ctx, true, after)
+		return keysThenTemplates(ctx, b, after)
 	}
 	splits, last := b.Splits(), "~"
 	ranges, hashes := divide(splits)

@@ -47,6 +47,9 @@ func (r *Restorer) lookBehind(ctx context.Context, name string, call func() (abs
 
 // Read implements [storage.Storage]. It gives a name of the backup its first head.
 func (r *Restorer) Read(ctx context.Context, name string, opts ...storage.ReadOption) (state storage.State, err error) {
+	if storage.IsKey(name) {
+		return r.readKey(ctx, name)
+	}
 	from, f, failure := r.lookBehind(ctx, name, func() bool {
 		state, err = r.Storage.Read(ctx, name, opts...)
 		return err == nil && state.Head.Lease == 0

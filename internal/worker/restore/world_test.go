@@ -136,6 +136,12 @@ func (w *world) After(ctx context.Context, templates bool, name string) iter.Seq
 	}
 }
 
+func (*world) Key(context.Context, string) (lease.Head, bool, error) { return lease.Head{}, false, nil }
+
+func (*world) KeyNames(context.Context, string) iter.Seq2[string, error] {
+	return func(func(string, error) bool) {}
+}
+
 func (w *world) Splits() (names []string) {
 	for i := 3; i < len(w.backup); i += 3 {
 		names = append(names, w.backup[i].Name)

@@ -65,6 +65,8 @@ func (a *attempt) administer(ctx context.Context) (call.Answer, error) {
 		return a.detach(ctx, withBody(restore))
 	case call.Tag:
 		return a.detach(ctx, withBody(tag))
+	case call.Encrypt:
+		return a.detach(ctx, withBody(encrypt))
 	case call.Migrate:
 		return a.detach(ctx, obey)
 	case call.Tail:
@@ -104,7 +106,7 @@ func (a *attempt) detach(ctx context.Context, op operation) (call.Answer, error)
 // callersWait ends at the request's deadline, unless the operation's time grows with the data, as SQL's does. It then
 // goes on only while storage answers this worker, which may otherwise be deaf, and long since replaced.
 func (a *attempt) callersWait(ctx context.Context) (context.Context, context.CancelFunc) {
-	if a.Op != call.Fork && a.Op != call.Restore && a.Op != call.Migrate && a.Op != call.Move && a.Op != call.Tag {
+	if a.Op != call.Fork && a.Op != call.Restore && a.Op != call.Migrate && a.Op != call.Move && a.Op != call.Tag && a.Op != call.Encrypt {
 		return context.WithDeadline(ctx, a.deadline)
 	}
 	ctx, cancel := context.WithCancel(ctx)

@@ -80,7 +80,7 @@ func (a *arrival) turnGroup() turnGroup { return turnGroup{a.Tenant, a.Op.SQL()}
 
 // admit waits until the work may begin, and returns its context. Only the first call does anything.
 func (a *arrival) admit(ctx context.Context) (_ context.Context, err error) {
-	if a.admitted || !a.Op.SQL() && a.Op != call.Migrate && a.Op != call.Query { // any other call may be the cure
+	if a.admitted || !a.Op.SQL() && a.Op != call.Migrate && a.Op != call.Query && a.Op != call.Encrypt { // any other call may be the cure
 		return ctx, nil
 	}
 	a.admitted = true

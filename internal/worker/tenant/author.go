@@ -36,8 +36,12 @@ func (a *attempt) auditsSchema() bool {
 func (a *attempt) commitAudited(ctx context.Context, w *pages.Writer, answer []byte, pagesAt lease.TXID) (lease.TXID, error) {
 	loop.Block()
 	by, t := a.Author(), a.t
+	detail := a.sql.Definitions
+	if w.Key() != nil {
+		detail = leftOut
+	}
 	end, err := a.host.cfg.AuditSchema(api.AuditEvent{
-		Token: cmp.Or(by.Token, "tenant:"+t.name), Subject: by.Subject, User: by.User, Tenant: t.name, Detail: a.sql.Definitions, RequestIDs: a.Tag.ID.String(),
+		Token: cmp.Or(by.Token, "tenant:"+t.name), Subject: by.Subject, User: by.User, Tenant: t.name, Detail: detail, RequestIDs: a.Tag.ID.String(),
 	})
 	if err != nil {
 		return 0, call.AsRefusal(err)

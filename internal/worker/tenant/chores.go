@@ -38,6 +38,8 @@ func (t *tenant) tend() {
 	defer cancel()
 	var err error
 	switch {
+	case t.mustClose(now):
+		err = t.closeKeyless(ctx)
 	case t.isIdle(now):
 		_, err = t.sleep(ctx, lifecycle.IdleSleep)
 	case t.saver.isDue(now) || t.saver.isUntidy(now):

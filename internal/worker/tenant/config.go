@@ -18,6 +18,7 @@ import (
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/feed/notices"
 	"paddock/internal/worker/feed/outbox"
+	"paddock/internal/worker/keys"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/tenant/history"
 	"paddock/internal/worker/tenant/migrate"
@@ -31,6 +32,7 @@ type Config struct {
 	Node      string
 	Storage   storage.Storage
 	Pages     *pages.Cache
+	Keys      *keys.Ring // may be nil, if no tenant is encrypted
 	Engine    *engine.Engine
 	Converter convert.Converter
 	Sealer    *history.Sealer

@@ -221,7 +221,7 @@ func (t *tenant) catchUp(ctx context.Context, working chan<- struct{}) error {
 		err = t.repairIfStale(ctx, err)
 	}
 	if err != nil && ctx.Err() == nil && !ended(t.tenure) {
-		t.host.cfg.Logger.Warn("can't bring a tenant up to its migrations; will try again", "tenant", t.name, "err", err)
+		t.host.cfg.Logger.Warn("can't bring a tenant up to its migrations; will try again", "tenant", t.name, "err", t.private(err))
 	}
 	return err
 }
@@ -297,13 +297,17 @@ func (t *tenant) takeNext(ctx context.Context, d *data, working chan<- struct{},
 	case !due: // even if its own SQL has spoilt the list, since it must be able to mend that
 		return true, nil
 	case failed:
-		t.host.cfg.Logger.Warn("a migration failed", "tenant", t.name, "migration", step.Name, "err", failure)
+		t.host.cfg.Logger.Warn("a migration failed", "tenant", t.name, "migration", step.Name, "err", t.private(failure))
+		why := failure.Message
+		if d.db.Key() != nil {
+			why = cmp.Or(failure.Extended, failure.Code) + ": " + hiddenFailure
+		}
 		t.host.metrics.migrations.WithLabelValues("failed").Inc()
 		return false, t.inTurn(ctx, d, func(*engine.Script, *migrate.Plan) error {
 			if t.settings.Load().Migration != at { // a restore or an order came between
 				return nil
 			}
-			return t.noteProgress(d, at.Fail(step, failure.Message))
+			return t.noteProgress(d, at.Fail(step, why))
 		})
 	}
 	return done, nil

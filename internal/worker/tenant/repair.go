@@ -25,7 +25,7 @@ func (t *tenant) repairIfStale(ctx context.Context, err error) error {
 		d := t.data.Load()
 		unrepaired, err := t.host.cfg.Converter.Repair(ctx, d.sql, func(w *pages.Writer) (lease.TXID, error) { return d.commit(ctx, w, nil, nil, 0) })
 		if len(unrepaired.Dropped)+len(unrepaired.Left) > 0 || err != nil && !ended(t.tenure) {
-			t.host.cfg.Logger.Warn("can't rebuild all of a tenant's indexes", "tenant", t.name, "dropped", unrepaired.Dropped, "left", unrepaired.Left, "err", err)
+			t.host.cfg.Logger.Warn("can't rebuild all of a tenant's indexes", "tenant", t.name, "dropped", t.private(unrepaired.Dropped), "left", t.private(unrepaired.Left), "err", t.private(err))
 		}
 		return struct{}{}, err
 	})

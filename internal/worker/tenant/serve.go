@@ -18,6 +18,7 @@ import (
 	"paddock/internal/base/stack"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine"
+	"paddock/internal/worker/keys"
 	"paddock/internal/worker/query/job"
 	"paddock/internal/worker/replication"
 	"paddock/internal/worker/tenant/lifecycle"
@@ -123,7 +124,7 @@ func (a *attempt) run(ctx context.Context) (outcome, error) {
 	if err := a.takeRider(); err != nil {
 		return outcome{}, err
 	}
-	if err := a.authorize(); err != nil {
+	if err := cmp.Or(a.authorize(), a.checkKey()); err != nil {
 		return outcome{}, err
 	}
 	if err := a.enter(ctx); err != nil {
@@ -230,8 +231,10 @@ func (a *attempt) wake(ctx context.Context) (err error) {
 	if ctx, err = arrival.admit(ctx); err != nil {
 		return err
 	}
-	if _, err := a.t.open(ctx); a.Op == call.Revoke && damaged(err) {
+	if _, err := a.t.open(ctx); a.Op == call.Revoke && (damaged(err) || keys.Lacking(err)) {
 		return nil
+	} else if keys.Lacking(err) {
+		return a.withoutKey(err)
 	} else if err != nil || !a.Op.SQL() {
 		return err
 	}

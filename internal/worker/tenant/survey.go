@@ -86,6 +86,8 @@ func (h *Host) survey(now, elapsed time.Duration) {
 		retry := t.saver.retry.get()
 		switch {
 		case now < retry:
+		case t.mustClose(now):
+			h.chores.push(t, routine)
 		case t.saver.undated.Load() || t.saver.isDue(now):
 			h.chores.push(t, routine)
 		case t.isIdle(now):
@@ -113,6 +115,7 @@ func (h *Host) survey(now, elapsed time.Duration) {
 				t.isDemanding(d, contended)
 			}
 			t.shareFiles(d)
+			t.giveKey(d)
 		}
 		if retry != 0 {
 			load.FailingCheckpoints++

@@ -18,6 +18,7 @@ import (
 	"paddock/internal/base/stack"
 	"paddock/internal/storage"
 	"paddock/internal/worker/engine"
+	"paddock/internal/worker/keys"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/record"
 	"paddock/internal/worker/replay"
@@ -55,6 +56,7 @@ type tenant struct {
 
 	saver    saver
 	tagging  tagging
+	keying   keying
 	notifier notifier
 	activity
 	outage   outage
@@ -135,6 +137,9 @@ func (t *tenant) open(ctx context.Context) (*data, error) {
 		defer turn.Leave()
 		err = t.do(ctx, lifecycle.Load, func() error { return t.read(ctx) })
 		t.host.metrics.opens.observe(start, err)
+		if keys.Lacking(err) && !t.noteKeyless(err) {
+			return nil, err // and it has been logged
+		}
 		if err != nil && !ended(t.tenure) {
 			t.host.cfg.Logger.Warn("can't open a tenant", "tenant", t.name, "err", err)
 		}
@@ -144,6 +149,9 @@ func (t *tenant) open(ctx context.Context) (*data, error) {
 
 // read opens the checkpoint, and replays the log after it.
 func (t *tenant) read(ctx context.Context) error {
+	if err := t.fetchKey(ctx); err != nil {
+		return err
+	}
 	d := &data{t: t, opened: time.Now(), receipts: receiptClaims{t.host.receipts.Claim(t.name), t.host.madeReceipts.Claim(t.name)}}
 	state, warm, err := t.replay(ctx, replay.Source{
 		Name: t.name, Head: t.tenure.Head(), Log: t.log(),
@@ -177,6 +185,7 @@ func (t *tenant) read(ctx context.Context) error {
 	}
 	t.settings.Store(&settings)
 	t.data.Store(d)
+	t.giveKey(d)
 	return nil
 }
 

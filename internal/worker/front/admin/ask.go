@@ -12,6 +12,7 @@ import (
 	"paddock/internal/base/peer"
 	"paddock/internal/base/wire"
 	"paddock/internal/cluster"
+	"paddock/internal/worker/keys"
 )
 
 const (
@@ -41,6 +42,8 @@ type question struct {
 	Top    time.Duration `json:"top,omitempty"`   // for how long to watch the tenants
 	Watch  string        `json:"watch,omitempty"` // the tenant whose activity is wanted
 	Cancel api.Cancel    `json:"cancel,omitzero"` // of that activity
+
+	Sample *keys.Sample `json:"sample,omitempty"` // to unwrap; from level 4
 }
 
 type reply struct {
@@ -55,6 +58,8 @@ type reply struct {
 	Activity  api.Activity             `json:"activity,omitzero"`
 	MayRerun  bool                     `json:"may_rerun,omitempty"` // a write that was cancelled
 	Record    *cluster.Record          `json:"record,omitempty"`
+
+	SampleError string `json:"sample_error,omitempty"`
 
 	From string `json:"-"` // empty if no reply came
 }
@@ -91,6 +96,11 @@ func (f *Fleet) answer(in *peer.Request) error {
 		defer cancel()
 		activity, lasts := f.Host.Activity(ctx, q.Watch, q.Cancel)
 		r.Activity, r.MayRerun = activity, !lasts
+	}
+	if q.Sample != nil {
+		if err := f.Ring.Try(in.Context(), *q.Sample); err != nil {
+			r.SampleError = err.Error()
+		}
 	}
 	if q.Repairs {
 		r.Repairs = f.Replicas.Status().Repairs

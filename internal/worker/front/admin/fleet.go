@@ -18,6 +18,7 @@ import (
 	"paddock/internal/cluster/token"
 	"paddock/internal/storage"
 	"paddock/internal/store"
+	"paddock/internal/worker/keys"
 	"paddock/internal/worker/pages"
 )
 
@@ -35,6 +36,7 @@ type FleetConfig struct {
 	Stores   *store.Client // nil if the storage is S3
 	Pages    *pages.Cache
 	Tokens   *token.Authority
+	Ring     *keys.Ring
 	Replicas Replicas
 	Host     Host
 	// PlanRestore opens the backup that an order names.

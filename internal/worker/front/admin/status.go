@@ -63,6 +63,7 @@ func (f *Fleet) Status(ctx context.Context) (api.Status, error) {
 	s.lag = <-lag
 	status := s.judge()
 	status.BackupLag = s.lag
+	status.Encryption, status.KeyBackups = encryptionOf(&s.record, s.now), keyBackups(&s.record)
 	status.LastBackup = s.record.Backup.Time
 	return status, nil
 }
@@ -161,6 +162,7 @@ func (s survey) judge() api.Status {
 	s.judgeDomains(&f)
 	s.judgeSpeed(&f)
 	s.judgeBackup(&f)
+	s.judgeEncryption(&f)
 	judgeLag(s.lag, &f)
 	s.judgeMigrations(&f)
 	status := api.Status{Redundant: len(f.risks) == 0, Problems: append(append([]api.Problem{}, f.risks...), f.notes...)}

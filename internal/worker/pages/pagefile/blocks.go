@@ -3,6 +3,8 @@ package pagefile
 import (
 	"context"
 	"fmt"
+
+	"paddock/internal/base/crypt"
 )
 
 // Blocks returns the data of one tenant's blocks, once that has matched its checksum. Catalogs, sections and spans are all blocks.
@@ -13,13 +15,16 @@ type Blocks func(context.Context, Block) ([]byte, error)
 type ReadFunc func(ctx context.Context, id FileID, offset int64, dst []byte) error
 
 // Uncached reads blocks from files that aren't in storage, such as a backup's. It has no key.
-func Uncached(read ReadFunc) Blocks {
+func Uncached(read ReadFunc) Blocks { return UncachedWith(read, nil) }
+
+// UncachedWith is [Uncached] with the tenant's key.
+func UncachedWith(read ReadFunc, key *crypt.Key) Blocks {
 	return func(ctx context.Context, k Block) ([]byte, error) {
 		stored := make([]byte, k.at.len())
 		if err := read(ctx, k.file, int64(k.at.start), stored); err != nil {
 			return nil, err
 		}
-		data, err := decodeBlock(k, stored, nil)
+		data, err := decodeBlock(k, stored, key)
 		if err != nil {
 			return nil, damageIn(k.file)
 		}

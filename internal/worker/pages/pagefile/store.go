@@ -152,6 +152,9 @@ func (s *Store) Files(own, template Owner) *Files {
 	return f
 }
 
+// Name returns the tenant's.
+func (f *Files) Name() string { return f.own.Name }
+
 // Owners returns the ids of the tenant and of its template.
 func (f *Files) Owners() (own, template lease.TenantID) { return f.own.ID, f.template.ID }
 

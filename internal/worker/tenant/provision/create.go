@@ -2,6 +2,7 @@ package provision
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,9 +56,10 @@ func (p *Provisioner) vacant(ctx context.Context, name string) (storage.State, e
 type source struct {
 	open    func() io.Reader // from the start
 	verdict func() error     // whether they may be used; asked once they are stored
+	origin  Origin
 }
 
-// create publishes a first head with the content. If from isn't nil, the content has no manifest yet.
+// create publishes a first head with the content. If from isn't nil, the content has no files yet.
 func (p *Provisioner) create(ctx context.Context, name string, content lease.Content, from *source) (lease.Head, error) {
 	seen, err := p.vacant(ctx, name)
 	if err != nil {
@@ -112,6 +114,9 @@ func (p *Provisioner) try(ctx context.Context, name string, state storage.State,
 	}
 	fresh.Born = state.Promised + 1 // of rivals that saw the same state, at most one gets it
 	head, err := p.storage.Claim(ctx, name, fresh.Born)
+	if err == nil && head.Cold() && !taken(head) {
+		fresh.Manifest, err = p.withKey(ctx, name, fresh, from)
+	}
 	unswept := head.SweepAt != 0
 	switch {
 	case err != nil:
@@ -135,6 +140,22 @@ func (p *Provisioner) try(ctx context.Context, name string, state storage.State,
 		return head, err
 	}
 	return p.replaceTombstone(ctx, name, head, unswept, fresh, from)
+}
+
+// withKey returns a new tenant's manifest, with any key that it is to have. It follows each claim, since a shred
+// destroys the keys of the creations whose claims it has undone.
+func (p *Provisioner) withKey(ctx context.Context, name string, fresh lease.Head, from *source) ([]byte, error) {
+	if p.NewKey == nil || storage.IsTemplate(name) {
+		return fresh.Manifest, nil
+	}
+	m, err := pagefile.ParseManifest(fresh.Manifest)
+	if err == nil {
+		m.Key, err = p.NewKey(ctx, name, fresh, cmp.Or(from, &source{}).origin)
+	}
+	if !m.Encrypted() {
+		return fresh.Manifest, err
+	}
+	return m.Bytes(), err
 }
 
 var rivalPolls = backoff.Policy{First: 8 * time.Millisecond, Last: 125 * time.Millisecond}
@@ -214,7 +235,7 @@ func (p *Provisioner) abandon(ctx context.Context, name string, tombstone lease.
 
 // upload stores the database's bytes, and returns their manifest.
 func (p *Provisioner) upload(ctx context.Context, name string, n lease.Number, fresh lease.Head, from io.Reader) ([]byte, error) {
-	files, _, err := p.cache.Files(name, fresh)
+	files, keyed, err := p.cache.UnlockedFiles(ctx, name, fresh)
 	if err != nil {
 		return nil, err
 	}
@@ -234,5 +255,7 @@ func (p *Provisioner) upload(ctx context.Context, name string, n lease.Number, f
 		return nil, err
 	}
 	catalog, _, err := builder.Finish(pagefile.Catalog{Image: image})
-	return pagefile.NewManifest(catalog, p.cache.Clock().Date()).Bytes(), err
+	m := pagefile.NewManifest(catalog, p.cache.Clock().Date())
+	m.Key = keyed.Key
+	return m.Bytes(), err
 }

@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"paddock/api"
+	"paddock/internal/base/crypt"
 	"paddock/internal/base/fsutil"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
@@ -64,8 +65,19 @@ type Provisioner struct {
 	// Admit, if set, may refuse the file of an import before anything is stored.
 	Admit func(context.Context, *io.SectionReader, api.Import) error
 
+	// NewKey, if set, stores a key for a tenant that is to be encrypted, and otherwise returns the zero KeyID.
+	NewKey func(ctx context.Context, name string, head lease.Head, from Origin) (crypt.KeyID, error)
+
 	mu        sync.Mutex
 	templates map[string]lease.Head // they never change
+}
+
+// An Origin is what bears on a new tenant's key, beside its group.
+type Origin struct {
+	KMS string // its own master key
+	// Tenant and Key are of the tenant that it is a copy of.
+	Tenant string
+	Key    crypt.KeyID
 }
 
 // New returns a provisioner that keeps uploads in tempDir while check looks at them.
@@ -119,6 +131,7 @@ func (p *Provisioner) FromFile(ctx context.Context, name string, body io.Reader,
 	return p.create(ctx, name, lease.Content{Size: file.Size, Settings: settings}, &source{
 		open:    func() io.Reader { return io.NewSectionReader(file, 0, file.Size) },
 		verdict: verdict,
+		origin:  Origin{KMS: how.KMS},
 	})
 }
 
@@ -163,6 +176,7 @@ func (p *Provisioner) Fork(ctx context.Context, name string, since lease.Number,
 	return p.contend(ctx, name, seen, since, lease.Content{Size: from.Size(), Settings: settings}, &source{
 		open:    func() io.Reader { return sqlitefile.Scrubbed(from.Reader(ctx), from.Size()) },
 		verdict: verdict,
+		origin:  Origin{Tenant: from.Name(), Key: from.Key().ID()},
 	})
 }
 

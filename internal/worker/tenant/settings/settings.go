@@ -12,6 +12,7 @@ import (
 	"paddock/internal/base/txn"
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/engine"
+	"paddock/internal/worker/pages/pagefile"
 	"paddock/internal/worker/tenant/migrate"
 )
 
@@ -153,13 +154,27 @@ func Describe(name string, head lease.Head) (api.Tenant, error) {
 		TXID: uint64(head.TXID), SizeBytes: head.Size, Limits: s.Limits, Migration: s.Migration.Level, Held: s.Migration.Held(),
 		Usage: s.Usage, LonePragmas: s.Notes.Pragmas(), Kind: api.Kind{Group: migrate.GroupName(s.Group), Branch: s.Branch},
 	}
-	if s.Expires != 0 {
+	m, _ := pagefile.ParseManifest(head.Manifest) // opening it reports that
+	if d.Encryption = EncryptionOf(m); s.Expires != 0 {
 		d.ExpiresAt = time.Unix(s.Expires, 0).UTC()
 	}
 	if head.Cold() {
 		d.State = api.TenantCold
 	}
 	return d, err
+}
+
+// EncryptionOf says how much of a manifest's tenant is encrypted.
+func EncryptionOf(m pagefile.Manifest) api.Encryption {
+	switch {
+	case m.AllEncrypted():
+		return api.Encrypted
+	case m.Converted():
+		return api.PlainHistory
+	case m.Encrypted():
+		return api.Converting
+	}
+	return ""
 }
 
 // OfCopy returns the first settings of a new tenant with this one's content. It doesn't expire.

@@ -1,0 +1,80 @@
+package api
+
+import "time"
+
+// A MasterKey is the body of PUT /v1/groups/{name}/encryption and of PUT /v1/tenants/{name}/key.
+type MasterKey struct {
+	// KMS is its URL: hashivault://NAME, awskms://ID or file:///PATH.
+	KMS string `json:"kms"`
+}
+
+// GroupEncryption says whether a group is encrypted, and how far that has come.
+type GroupEncryption struct {
+	Group string `json:"group"`
+	KMS   string `json:"kms,omitempty"` // empty if it isn't
+	// Counted is false until the cluster has gone through the tenants once. Left is what it found the last time.
+	Counted bool           `json:"counted"`
+	Left    EncryptionLeft `json:"left"`
+	// Rewrapping is true while some keys may still be under an earlier master key.
+	Rewrapping bool `json:"rewrapping"`
+	// ClearAt is from when no plain copy is left in the cluster. It is unset while storage has one.
+	ClearAt time.Time `json:"clear_at,omitzero"`
+	// Summary says all that in words.
+	Summary string `json:"summary"`
+}
+
+// EncryptionLeft counts what stands between a group and its being wholly encrypted under its master key.
+type EncryptionLeft struct {
+	Plain    int      `json:"plain,omitempty"`   // tenants whose content or tags are still to be converted
+	History  int      `json:"history,omitempty"` // tenants whose history from before is still kept
+	Deleted  int      `json:"deleted,omitempty"` // deleted tenants that are kept as they were
+	Keys     int      `json:"keys,omitempty"`    // that couldn't be wrapped again
+	Examples []string `json:"examples,omitempty"`
+	Trouble  string   `json:"trouble,omitempty"` // one of the failures
+}
+
+// AnyPlain says whether storage has something of the group's in the clear.
+func (l EncryptionLeft) AnyPlain() bool { return l.Plain+l.History+l.Deleted > 0 }
+
+// Encryption says how much of one tenant is encrypted. It is empty if nothing is.
+type Encryption string
+
+// The stages.
+const (
+	Converting   Encryption = "converting"    // what is written now is
+	PlainHistory Encryption = "plain_history" // all is, but the history from before
+	Encrypted    Encryption = "encrypted"
+)
+
+// A TenantKey describes the key of a tenant.
+type TenantKey struct {
+	Tenant     string     `json:"tenant"`
+	Encryption Encryption `json:"encryption,omitempty"`
+	KMS        string     `json:"kms,omitempty"`
+	Own        bool       `json:"own,omitempty"` // that master key isn't its group's
+	WrappedAt  time.Time  `json:"wrapped_at,omitzero"`
+}
+
+// A KeyBackup is a place with a copy of the wrapped keys. It is the body of PUT /v1/backup/keys too.
+type KeyBackup struct {
+	Where string `json:"where"`
+	// Changes is the cluster's count of rotations and shreds that the copy has. Current says whether that is all of them.
+	Changes uint64 `json:"changes"`
+	Current bool   `json:"current"`
+	// EveryS is how many seconds its backup takes to follow a change, or 0 if that is run by hand.
+	EveryS int64 `json:"every_s,omitempty"`
+}
+
+// A Shredded is the answer to POST /v1/tenants/{name}/shred, whose body is a [Purge].
+type Shredded struct {
+	Tenant string `json:"tenant"`
+	Keys   int    `json:"keys"` // that tenants of the name have had, and that are all destroyed in storage
+	// CompleteAt is when the last copy of them will be gone. It is unset if that waits for a node or for a backup that is run by hand.
+	CompleteAt time.Time   `json:"complete_at,omitzero"`
+	KeyBackups []KeyBackup `json:"key_backups,omitempty"`
+
+	// These are out of the shred's reach, and so is every export.
+	Forks       []string `json:"forks,omitempty"`
+	Silent      []string `json:"silent,omitempty"`       // workers and stores that didn't answer
+	PlainBefore bool     `json:"plain_before,omitempty"` // it was converted, so backups from before may have it in the clear
+}

@@ -1,0 +1,238 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net/url"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"paddock/api"
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/level"
+	"paddock/internal/cluster"
+	"paddock/internal/storage/s3"
+	"paddock/internal/worker/keys"
+)
+
+// This file copies the cluster's wrapped keys to their place. It needs no key service, and can read no tenant.
+
+const (
+	// followedKeys is how long a continuous backup is said to take to follow a shred or a rotation.
+	followedKeys = time.Minute
+	// A continuous backup compares all keys so often, in case their place has lost some.
+	compareKeysEvery = time.Hour
+)
+
+// RememberKeys copies the cluster's wrapped keys to the location that a place was given by [WithKeys], if any. Only then does it
+// have the place remember that, for all commands. It returns the place as it was before WithKeys.
+func RememberKeys(ctx context.Context, c *Cluster, keyed Place) (Place, error) {
+	place, location := withoutKeys(keyed)
+	if location == "" {
+		return place, nil
+	}
+	if err := claimKeyPlace(ctx, c, keyed); err != nil {
+		return nil, err
+	}
+	if known, _ := keyLocation(ctx, place); known == location { // if that can't be read, it is written again
+		return place, nil
+	}
+	if _, err := (keyCopier{c, keyFinder(keyed, nil)}).catchUp(ctx, api.KeyBackup{}); err != nil {
+		return nil, err
+	}
+	return place, save(ctx, place, keyPlaceKey, location)
+}
+
+// claimKeyPlace marks a place's [keyPlace] as the cluster's, unless it is unfit or another's.
+func claimKeyPlace(ctx context.Context, c *Cluster, place Place) error {
+	source, err := c.describe(ctx, "cluster")
+	if err == nil {
+		err = level.Need(level.Fourth.Stamp(), "--keys")
+	}
+	if err != nil {
+		return err
+	}
+	p, err := keyFinder(place, nil)(ctx)
+	if err != nil {
+		return err
+	}
+	if a, b := strings.TrimSuffix(p.String(), "/")+"/", strings.TrimSuffix(place.String(), "/")+"/"; strings.HasPrefix(a, b) || strings.HasPrefix(b, a) {
+		return errors.New("--keys needs a place apart from the data's, or a copy or a lock of that would keep shredded keys too")
+	}
+	if _, err := p.Get(ctx, s3.IdentityKey); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, errStorage)
+	}
+	if _, err := surveyFor(ctx, place, source); err != nil {
+		return err
+	}
+	var owner string
+	switch err := load(ctx, p, keyOwnerKey, &owner); {
+	case errors.Is(err, fs.ErrNotExist):
+		return save(ctx, p, keyOwnerKey, source.Storage)
+	case err == nil && owner != source.Storage:
+		return errors.New("the place that --keys names has the keys of another cluster: choose an empty one")
+	default:
+		return err
+	}
+}
+
+// A keyCopier is safe for concurrent use.
+type keyCopier struct {
+	cluster *Cluster
+	open    func(context.Context) (keyPlace, error)
+}
+
+// place refuses one that [RememberKeys] hasn't marked, such as a directory on which nothing is mounted.
+func (c keyCopier) place(ctx context.Context) (keyPlace, error) {
+	p, err := c.open(ctx)
+	if err != nil {
+		return p, err
+	}
+	if _, err = p.Get(ctx, keyOwnerKey); errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%s no longer has the backup's keys: mount it, or start afresh there with --keys", p)
+	}
+	return p, err
+}
+
+// copyOne comes before the first copy of a tenant that needs the key.
+func (c keyCopier) copyOne(ctx context.Context, name string) error {
+	p, err := c.place(ctx)
+	if err != nil {
+		return err
+	}
+	stored, err := get[api.Stored](ctx, c.cluster, "keys/"+url.PathEscape(name))
+	if err != nil {
+		return err
+	}
+	r, err := parseKey(stored)
+	if err != nil {
+		return err
+	}
+	return p.keep(ctx, r)
+}
+
+// catchUp brings the place up to the cluster's changes, and returns its note for the cluster. Unless it is given
+// the note of an earlier call, it compares all keys. The note has no place if the backup has none for keys.
+func (c keyCopier) catchUp(ctx context.Context, last api.KeyBackup) (api.KeyBackup, error) {
+	if !level.Has(level.Fourth) {
+		return last, nil
+	}
+	changes, err := get[cluster.KeyChanges](ctx, c.cluster, "key-changes")
+	if err != nil {
+		return last, err
+	}
+	p, err := c.open(ctx)
+	if errors.Is(err, errNoKeyPlace) {
+		return api.KeyBackup{}, nil // each tenant that needs one is missed
+	}
+	note := api.KeyBackup{Changes: changes.Count}
+	if err == nil {
+		if note.Where = p.String(); note == last {
+			return note, nil
+		}
+		p, err = c.place(ctx)
+	}
+	if err != nil {
+		return last, err
+	}
+	tenants, known := changes.Since(last.Changes)
+	if !known || last.Where != note.Where {
+		tenants = []string{""}
+	}
+	for _, tenant := range tenants {
+		if !strings.HasPrefix(tenant, ".") { // which only notes an order
+			err = errors.Join(err, c.compare(ctx, p, tenant))
+		}
+	}
+	if err != nil {
+		return last, fmt.Errorf("copy the keys: %w", err)
+	}
+	return note, nil
+}
+
+// compare copies what the place lacks of the keys of one name, or of all. It deletes none that the cluster lacks.
+func (c keyCopier) compare(ctx context.Context, p keyPlace, tenant string) error {
+	held := map[uint64]uint64{} // for the hash of each record's name, the sum of its objects' hashes
+	for _, folder := range []string{keysFolder, shreddedFolder} {
+		if tenant != "" {
+			break
+		}
+		if err := p.List(ctx, folder, func(object string, tier Tier) error {
+			if name, _ := recordIn(object); tier != s3.Archived {
+				held[xxh3.HashString(name)] += xxh3.HashString(object)
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	var copying errgroup.Group
+	copying.SetLimit(namesAtOnce)
+	var mu sync.Mutex
+	var failure error // one key's trouble doesn't keep the others from being copied or erased
+	for after := ""; ; {
+		page, err := get[api.StoredList](ctx, c.cluster, "keys?tenant="+url.QueryEscape(tenant)+"&after="+url.QueryEscape(after))
+		if err != nil || len(page.Names) == 0 {
+			_ = copying.Wait()
+			return cmp.Or(err, failure)
+		}
+		for _, stored := range page.Names {
+			r, err := parseKey(stored)
+			if after = stored.Name; err == nil && held[xxh3.HashString(r.Name)] == xxh3.HashString(objectOf(r)) {
+				continue
+			}
+			copying.Go(func() error {
+				if err == nil {
+					err = p.keep(ctx, r)
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				failure = cmp.Or(failure, err)
+				return nil
+			})
+		}
+	}
+}
+
+func (c keyCopier) report(ctx context.Context, note api.KeyBackup, every time.Duration) error {
+	if note.Where == "" {
+		return nil
+	}
+	note.EveryS = int64(every.Seconds())
+	return c.cluster.put(ctx, "keys", note)
+}
+
+// follow keeps the place within seconds of the cluster, until ctx ends.
+func (c keyCopier) follow(ctx context.Context, log *slog.Logger) {
+	var last api.KeyBackup
+	for compared, wait := time.Now(), time.Duration(0); ctxtime.Sleep(ctx, wait); {
+		if time.Since(compared) > compareKeysEvery {
+			last, compared = api.KeyBackup{}, time.Now()
+		}
+		note, err := c.catchUp(ctx, last)
+		if err == nil && note != last {
+			err = c.report(ctx, note, followedKeys)
+		}
+		if wait = batchEvery; err == nil {
+			last = note
+		} else if wait = progressEvery; ctx.Err() == nil {
+			log.Error("the keys' backup is behind, and will be tried again", "error", err)
+		}
+	}
+}
+
+// keyName returns that of the record of an entry's key, or "".
+func (e entry) keyName(tenant string) string {
+	if m := e.manifest(); m.Encrypted() {
+		return keys.NameOf(tenant, m.Key)
+	}
+	return ""
+}

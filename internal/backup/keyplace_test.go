@@ -1,0 +1,62 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"paddock/internal/base/crypt"
+	"paddock/internal/worker/keys"
+)
+
+// Copies of a key may arrive in any order, as from two runs, or from storage that has gone back.
+func TestTheKeysPlaceHasTheLatestOfEachKeyAndNothingOfAShreddedOne(t *testing.T) {
+	rapid.Check(t, func(rt *rapid.T) {
+		place, err := OpenPlace(t.Context(), t.TempDir())
+		if err != nil {
+			rt.Fatal(err)
+		}
+		place.(*directory).syncDir = func(string) error { return nil }
+		p, want := keyPlace{place}, map[string]keys.Record{}
+		names := []string{keys.NameOf("acme", crypt.KeyID{1}), keys.NameOf("acme", crypt.KeyID{2}), keys.NameOf("acme-eu", crypt.KeyID{1})}
+		for range 6 {
+			at := rapid.IntRange(0, 5).Draw(rt, "at")
+			r := keys.Record{Name: rapid.SampledFrom(names).Draw(rt, "name"), At: time.Unix(int64(at), 0), Shredded: at == 5}
+			if !r.Shredded {
+				r.Wrapped = fmt.Append(nil, at)
+			}
+			was, had := want[r.Name]
+			if err := p.keep(t.Context(), r); (err != nil) != (was.Shredded && !r.Shredded) || err != nil && !errors.Is(err, errRevived) {
+				rt.Fatalf("keeping %+v after %+v gave %v", r, was, err)
+			}
+			if !had || r.At.After(was.At) {
+				want[r.Name] = r
+			}
+		}
+		for _, name := range names {
+			got, err := p.find(t.Context(), name)
+			objects, _ := p.objects(t.Context(), name)
+			r, had := want[name]
+			if errors.Is(err, fs.ErrNotExist) == had || !slices.Equal(got.Wrapped, r.Wrapped) || got.Shredded != r.Shredded || len(objects) != min(len(r.Wrapped), 1) {
+				rt.Fatalf("%s is %+v in %v, and %v; want %+v", name, got, objects, err, r)
+			}
+		}
+		shredded, _ := p.shredded(t.Context())
+		listed := map[string]bool{}
+		for after, more := "", true; more; { // one at a time, as a restore that is cut short again and again
+			more = false
+			for name, err := range p.names(t.Context(), after, shredded) {
+				listed[name], after, more = true, name, !listed[name] && err == nil
+				break
+			}
+		}
+		if len(listed) != len(want) {
+			rt.Fatalf("it lists %v of %v", listed, want)
+		}
+	})
+}

@@ -1,0 +1,65 @@
+package cluster
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"paddock/api"
+)
+
+// Encryption is the order to encrypt one group's tenants, and how far that has come. It stays if the group is deleted,
+// since backups may need its deleted tenants' keys.
+type Encryption struct {
+	KMS   string    `json:"kms"`
+	Since time.Time `json:"since"`
+	// Round is the time of the latest order, so it also rises past those that an old copy of the record lacks.
+	// Wrapped is the last round that every key was found to have. Rotated says that there has been more than one.
+	Rotated bool   `json:"rotated,omitempty"`
+	Round   uint64 `json:"round"`
+	Wrapped uint64 `json:"wrapped,omitempty"`
+
+	// Left is what the last pass over the tenants found, if Swept.
+	Left     api.EncryptionLeft `json:"left,omitzero"`
+	Swept    bool               `json:"swept,omitempty"`
+	HadPlain bool               `json:"had_plain,omitempty"`
+	// ClearAt is from when no disk of the cluster has a plain copy. It is zero while storage has any.
+	ClearAt time.Time `json:"clear_at,omitzero"`
+	// Confirmed says that a late pass has found none either, so that no more are made.
+	Confirmed bool `json:"confirmed,omitempty"`
+}
+
+// Equal compares all fields.
+func (e Encryption) Equal(other Encryption) bool { return reflect.DeepEqual(e, other) }
+
+// Unswept returns the order as it is before any pass, since tenants and keys may have gone back.
+func (e Encryption) Unswept() Encryption {
+	return Encryption{KMS: e.KMS, Since: e.Since, Round: e.Round, Rotated: e.Rotated, HadPlain: e.HadPlain}
+}
+
+// KeyChanges tells workers and backups which wrapped keys to read again. A new key is no change.
+type KeyChanges struct {
+	Count uint64 `json:"count,omitempty"`
+	// Names has the tenant of each of the latest changes, or "" for one that may be of any.
+	Names []string `json:"names,omitempty"`
+}
+
+const maxKeyChanges = 128
+
+// Note follows a change.
+func (c *KeyChanges) Note(tenant string) {
+	c.Count++
+	c.Names = append(slices.Clone(c.Names[max(len(c.Names)-maxKeyChanges+1, 0):]), tenant)
+}
+
+// Since returns the tenants whose keys have changed since the count was as given, unless any may have.
+func (c KeyChanges) Since(count uint64) (tenants []string, known bool) {
+	if count > c.Count || c.Count-count > uint64(len(c.Names)) {
+		return nil, false
+	}
+	tenants = c.Names[len(c.Names)-int(c.Count-count):]
+	return tenants, !slices.Contains(tenants, "")
+}
+
+// Encrypts says whether any tenant may have a key. A change is noted before the first is made.
+func (r *Record) Encrypts() bool { return r.KeyChanges.Count > 0 }

@@ -1,0 +1,281 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
+	"paddock/internal/base/parallel"
+	"paddock/internal/cluster"
+	"paddock/internal/storage"
+	"paddock/internal/worker/keys"
+	"paddock/internal/worker/keys/kms"
+	"paddock/internal/worker/pages"
+	"paddock/internal/worker/tenant/migrate"
+	"paddock/internal/worker/tenant/settings"
+)
+
+const (
+	maxKeyBackups = 16
+	sampleWait    = 6 * time.Second
+)
+
+// checkMaster refuses a master key unless every worker that is up can unwrap what this one wraps.
+func (t *Tenants) checkMaster(ctx context.Context, master string) error {
+	if err := level.Need(level.Fourth.Stamp(), "encryption"); err != nil {
+		return err
+	}
+	if _, err := kms.Parse(master); err != nil {
+		return api.Errorf(api.BadRequest, "%v", err)
+	}
+	if err := t.refresh(ctx); err != nil {
+		return err
+	}
+	if r := t.Record(); len(r.KeyBackups) == 0 && (r.MostUrgentBackup().Due > 0 || r.Backup.Followers > 0) {
+		return api.Errorf(api.Conflict, "the cluster's backup has no place for keys, so it couldn't copy an encrypted tenant: run `paddock backup run PLACE --keys OTHER-PLACE` once first")
+	}
+	sample, err := t.Fleet.Ring.NewSample(ctx, master)
+	if err != nil {
+		return api.Errorf(api.BadRequest, "%s can't use %s, so nothing was changed: %v", t.Fleet.Node.Peers().Name(), master, err)
+	}
+	up := slices.DeleteFunc(t.Fleet.Node.View().Workers(), func(m cluster.Member) bool { return !m.Up() })
+	return parallel.Each(parallel.All, up, func(m cluster.Member) error {
+		r, err := t.Fleet.askWithin(ctx, sampleWait, m.Name, question{Sample: &sample})
+		if err != nil {
+			return api.Errorf(api.Unavailable, "%s didn't say whether it can use %s: %v", m.Name, master, err)
+		} else if r.SampleError != "" {
+			return api.Errorf(api.BadRequest, "%s can't use %s, so nothing was changed: %s", m.Name, master, r.SampleError)
+		}
+		return nil
+	})
+}
+
+// EncryptGroup has all of a group's tenants encrypted, in the background. If they are, their keys are wrapped again.
+func (t *Tenants) EncryptGroup(ctx context.Context, name string, master api.MasterKey) (api.GroupEncryption, error) {
+	group, err := t.findGroup(ctx, name)
+	if err == nil {
+		err = t.checkMaster(ctx, master.KMS)
+	}
+	if err != nil {
+		return api.GroupEncryption{}, err
+	}
+	if err := t.Fleet.update(ctx, func(r *cluster.Record) error {
+		g, now := r.Encryption[group], t.Pages.Clock().Now().UTC()
+		if g.Rotated = g.KMS != ""; !g.Rotated {
+			g.Since = now
+		}
+		g.KMS, g.Round = master.KMS, max(g.Round+1, uint64(max(now.Unix(), 0)))
+		if r.Encryption == nil {
+			r.Encryption = map[string]cluster.Encryption{}
+		}
+		r.Encryption[group] = g
+		r.KeyChanges.Note(storage.RecordName) // which is no tenant's, since no key has changed yet
+		return nil
+	}); err != nil {
+		return api.GroupEncryption{}, err
+	}
+	return describeEncryption(t.Record(), group, t.Pages.Clock().Now()), nil
+}
+
+// GroupEncryption says how far that has come.
+func (t *Tenants) GroupEncryption(ctx context.Context, name string) (api.GroupEncryption, error) {
+	group, err := t.findGroup(ctx, name)
+	if err == nil {
+		err = t.refresh(ctx)
+	}
+	return describeEncryption(t.Record(), group, t.Pages.Clock().Now()), err
+}
+
+func keyBackups(r *cluster.Record) []api.KeyBackup {
+	all := slices.Clone(r.KeyBackups)
+	for i := range all {
+		all[i].Current = all[i].Changes >= r.KeyChanges.Count
+	}
+	return all
+}
+
+func describeEncryption(r *cluster.Record, group string, now time.Time) api.GroupEncryption {
+	g := r.Encryption[group]
+	d := api.GroupEncryption{Group: migrate.GroupName(group), KMS: g.KMS, Counted: g.Swept, Left: g.Left, Rewrapping: g.Rotated && g.Wrapped != g.Round, ClearAt: g.ClearAt}
+	if g.KMS == "" {
+		d.Summary = fmt.Sprintf("The group %s isn't encrypted.", d.Group)
+		return d
+	}
+	said := []string{fmt.Sprintf("The group %s is encrypted under %s.", d.Group, g.KMS)}
+	say := func(when bool, format string, args ...any) {
+		if when {
+			said = append(said, fmt.Sprintf(format, args...))
+		}
+	}
+	say(!g.Swept, "The tenants that it has are being converted.")
+	say(g.Left.Plain > 0, "Tenants that are still to be converted: %d.", g.Left.Plain)
+	say(g.Left.History > 0, "Tenants with plain history, until the retention has passed: %d.", g.Left.History)
+	say(g.Left.Deleted > 0, "Deleted tenants that are plain, until they expire or are purged: %d.", g.Left.Deleted)
+	say(d.Rewrapping, "Its keys are being wrapped again, so keep the earlier master key.")
+	say(len(g.Left.Examples) > 0, "Among those that it waits for: %s.", strings.Join(g.Left.Examples, ", "))
+	say(g.Left.Trouble != "", "One failure was that of %s.", g.Left.Trouble)
+	say(g.ClearAt.After(now), "Storage has no plain copy left, and workers' disks will have none from %s.", g.ClearAt.Format(time.RFC3339))
+	say(!g.ClearAt.IsZero() && !g.ClearAt.After(now), "No plain copy is left in the cluster.")
+	for _, b := range keyBackups(r) {
+		say(!b.Current && g.Rotated, "The keys' backup at %s has yet to follow, so keep the earlier master key.", b.Where)
+	}
+	d.Summary = strings.Join(said, " ")
+	return d
+}
+
+// encryptionOf describes the groups that are encrypted.
+func encryptionOf(r *cluster.Record, now time.Time) (all []api.GroupEncryption) {
+	for _, group := range slices.Sorted(maps.Keys(r.Encryption)) {
+		all = append(all, describeEncryption(r, group, now))
+	}
+	return all
+}
+
+func (s survey) judgeEncryption(f *findings) {
+	for _, g := range encryptionOf(&s.record, s.now) {
+		if g.Left.Trouble != "" {
+			f.note("The cluster keeps trying. Check that the workers can use the key service.", "The encryption of the group %s is held up by %s", g.Group, g.Left.Trouble)
+		}
+	}
+}
+
+// Convert has a tenant's writer encrypt it under its group's master key.
+func (t *Tenants) Convert(ctx context.Context, name string, id lease.TenantID) error {
+	_, err := t.sendTo(ctx, name, id, call.Encrypt, api.MasterKey{})
+	return err
+}
+
+// TenantKey describes a tenant's key, without waking it.
+func (t *Tenants) TenantKey(ctx context.Context, name string) (api.TenantKey, error) {
+	described, _, err := t.tenantKey(ctx, name)
+	return described, err
+}
+
+func (t *Tenants) tenantKey(ctx context.Context, name string) (d api.TenantKey, record keys.Record, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
+	head, err := t.sure(ctx, name)
+	if err != nil {
+		return d, record, err
+	}
+	m, err := pages.ManifestOf(name, head)
+	if record.Tenant = head.Tenant; err == nil && m.Encrypted() {
+		record, err = t.Fleet.Ring.Record(ctx, name, m.Key)
+	}
+	return api.TenantKey{Tenant: name, Encryption: settings.EncryptionOf(m), KMS: record.KMS, Own: record.Own, WrappedAt: record.At}, record, err
+}
+
+// SetTenantKey puts a tenant's key under a master key of its own, or back under its group's. A tenant with no key is converted first.
+func (t *Tenants) SetTenantKey(ctx context.Context, name string, master api.MasterKey) (api.TenantKey, error) {
+	d, record, err := t.tenantKey(ctx, name)
+	if err == nil {
+		err = t.prepareMaster(ctx, master.KMS)
+	}
+	id, converts := record.Tenant, d.Encryption == "" || d.Encryption == api.Converting
+	if err == nil && converts {
+		if _, err = t.sendTo(ctx, name, id, call.Encrypt, master); err == nil {
+			d, record, err = t.tenantKey(ctx, name)
+		}
+	}
+	if err != nil {
+		return d, err
+	}
+	if record.Tenant != id {
+		return d, api.Errorf(api.TenantNotFound, "%s was deleted meanwhile", name)
+	}
+	if to := t.Fleet.Ring.WrappingOf(record.Group, master.KMS); !converts || record.Wrapping != to {
+		if err := cmp.Or(t.Fleet.Ring.Rewrap(ctx, record, to), t.noteKeyChange(ctx, name)); err != nil {
+			return d, err
+		}
+	}
+	return t.TenantKey(ctx, name)
+}
+
+// prepareMaster comes before a tenant gets its own master key. If that is the cluster's first, workers begin to encrypt their temporary files.
+func (t *Tenants) prepareMaster(ctx context.Context, master string) error {
+	if err := t.checkMaster(ctx, master); err != nil {
+		return err
+	}
+	if t.Record().Encrypts() {
+		return nil
+	}
+	return t.noteKeyChange(ctx, storage.RecordName)
+}
+
+// noteKeyChange outlasts its caller, since the change may have been made.
+func (t *Tenants) noteKeyChange(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storageWait)
+	defer cancel()
+	_, err := t.Fleet.Records.Update(ctx, func(r *cluster.Record) error {
+		r.KeyChanges.Note(name)
+		return nil
+	})
+	if err == nil {
+		t.Fleet.announce(ctx)
+	}
+	return err
+}
+
+// ListKeys returns a page of the records of wrapped keys, for their backup: of all tenants, or of those that have had one name.
+func (t *Tenants) ListKeys(ctx context.Context, tenant, after string) (api.StoredList, error) {
+	q := storage.Query{Prefix: storage.KeyPrefix, After: after, Limit: maxPage}
+	if tenant != "" {
+		if err := CheckName(tenant); err != nil {
+			return api.StoredList{}, err
+		}
+		q.Prefix = keys.PrefixOf(tenant)
+	}
+	return read(ctx, func(ctx context.Context) (api.StoredList, error) {
+		list := api.StoredList{Names: []api.Stored{}}
+		for page, err := range storage.Pages(ctx, t.Storage, q) {
+			for _, e := range page.Entries {
+				list.Names = append(list.Names, api.Stored{Name: e.Name, Head: e.Head.Append(nil)})
+			}
+			if err != nil || len(list.Names) > 0 {
+				return list, err
+			}
+		}
+		return list, nil
+	})
+}
+
+// KeyChanges says which keys have changed lately.
+func (t *Tenants) KeyChanges(ctx context.Context) (cluster.KeyChanges, error) {
+	err := t.refresh(ctx)
+	return t.Record().KeyChanges, err
+}
+
+// StoredKey returns one of those.
+func (t *Tenants) StoredKey(ctx context.Context, name string) (api.Stored, error) {
+	if _, _, ok := keys.Split(name); !ok {
+		return api.Stored{}, api.Errorf(api.BadRequest, "%.200q is no key's name", name)
+	}
+	state, err := t.state(ctx, name)
+	if err == nil && state.Head.Lease == 0 {
+		err = api.Errorf(api.KeyDenied, "storage has lost the wrapped key %s", name)
+	}
+	return api.Stored{Name: name, Head: state.Head.Append(nil)}, err
+}
+
+// NoteKeyBackup records how far a copy of the wrapped keys has come.
+func (f *Fleet) NoteKeyBackup(ctx context.Context, note api.KeyBackup) (api.KeyBackup, error) {
+	if note.Where, note.Current = brief(note.Where), false; note.Where == "" || note.EveryS < 0 || note.EveryS > maxTokenLife {
+		return note, api.Errorf(api.BadRequest, "a copy of the keys needs a place, and every_s from 0 to %d", maxTokenLife)
+	}
+	if slices.Contains(f.Records.Current().KeyBackups, note) {
+		return note, nil
+	}
+	return note, f.update(ctx, func(r *cluster.Record) error {
+		r.KeyBackups = append(slices.DeleteFunc(r.KeyBackups, func(b api.KeyBackup) bool { return b.Where == note.Where }), note)
+		r.KeyBackups = r.KeyBackups[max(len(r.KeyBackups)-maxKeyBackups, 0):]
+		return nil
+	})
+}

@@ -1,0 +1,186 @@
+// Package keys keeps tenants' data keys: wrapped in storage, and unwrapped in the memory of the workers that need them.
+//
+// Each key is a head of its own, beside its tenant's and apart from its files. Invariants:
+//   - K1. A key's head is settled before any tenant's head names it.
+//   - K2. A wrapped key is replaced only by one that has been seen to unwrap, and only a shred removes one.
+//   - K3. A tenant closes only on its key service's own word, or after a shred. Its log and its wrapped key stay.
+package keys
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"iter"
+	"strings"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/crypt"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/wire"
+	"paddock/internal/storage"
+	"paddock/internal/worker/keys/kms"
+)
+
+const recordFormat = 1
+
+// A Record is what storage and the keys' backup have of one key. One with neither a wrapped key nor Shredded notes a fork.
+type Record struct {
+	// Name is the head's: see [NameOf] and [forkName].
+	Name   string         `json:"-"`
+	Tenant lease.TenantID `json:"-"`
+	// At rises with each change of the record.
+	At       time.Time `json:"at"`
+	Shredded bool      `json:"-"`
+
+	Wrapping
+	Wrapped []byte `json:"wrapped,omitempty"`
+	// From is the name of the tenant that this one is a fork of.
+	From string `json:"from,omitempty"`
+	// Converted says that the tenant was stored in the clear before it had the key.
+	Converted bool `json:"converted,omitempty"`
+}
+
+// A Wrapping says which master key wraps a key.
+type Wrapping struct {
+	KMS string `json:"kms,omitempty"`
+	// Own is set if that is the tenant's own. Otherwise it is the one that its group had in that round.
+	Own   bool   `json:"own,omitempty"`
+	Group string `json:"group,omitempty"`
+	Round uint64 `json:"round,omitempty"`
+}
+
+// PrefixOf starts the names of all the records of the tenants that have had a name.
+func PrefixOf(tenant string) string { return storage.KeyPrefix + tenant + "." }
+
+// NameOf returns that of a key's record.
+func NameOf(tenant string, id crypt.KeyID) string { return PrefixOf(tenant) + id.String() }
+
+const forkMark = "fork-"
+
+func forkName(tenant, fork string) string { return PrefixOf(tenant) + forkMark + fork }
+
+// Split returns the two parts of a record's name.
+func Split(name string) (tenant, rest string, ok bool) {
+	tenant, rest, _ = strings.Cut(strings.TrimPrefix(name, storage.KeyPrefix), ".")
+	_, isKey := crypt.ParseKeyID(rest)
+	fork, isFork := strings.CutPrefix(rest, forkMark)
+	return tenant, rest, storage.IsKey(name) && lease.ValidName(tenant) && (isKey || isFork && lease.ValidName(fork))
+}
+
+// ID returns that of the record's key, or the zero KeyID if it notes a fork.
+func (r Record) ID() crypt.KeyID {
+	_, rest, _ := Split(r.Name)
+	if id, ok := crypt.ParseKeyID(rest); ok {
+		return id
+	}
+	return crypt.KeyID{}
+}
+
+// Fork returns the name of the fork that the record notes, or "".
+func (r Record) Fork() string {
+	_, rest, _ := Split(r.Name)
+	if fork, is := strings.CutPrefix(rest, forkMark); is {
+		return fork
+	}
+	return ""
+}
+
+// TenantName returns the name that the record's tenant has or had.
+func (r Record) TenantName() string {
+	tenant, _, _ := Split(r.Name)
+	return tenant
+}
+
+// Live says whether the record has a wrapped key.
+func (r Record) Live() bool { return len(r.Wrapped) > 0 }
+
+// Head returns the record as a name's first head. That of a shredded key is a tombstone with shorter settings, which has
+// the stores erase the heads before it.
+func (r Record) Head() lease.Head {
+	text, _ := json.Marshal(r) // it has only plain values
+	head := lease.Head{Version: lease.Version{Lease: 1, Seq: 1}, Tenant: r.Tenant, Deleted: r.Shredded}
+	head.Settings = append([]byte{recordFormat}, text...)
+	return head
+}
+
+// Parse undoes [Record.Head].
+func Parse(name string, head lease.Head) (Record, error) {
+	r, in := Record{Name: name, Tenant: head.Tenant, Shredded: head.Deleted}, wire.NewReader(head.Settings)
+	in.Version("a wrapped key", recordFormat)
+	err := in.Err()
+	if err == nil {
+		err = json.Unmarshal(in.Rest(), &r)
+	}
+	if err != nil {
+		return r, fmt.Errorf("read %s: %w", name, err)
+	}
+	return r, nil
+}
+
+func read(ctx context.Context, s storage.Heads, name string) (Record, error) {
+	state, err := s.Read(ctx, name)
+	switch {
+	case err != nil:
+		return Record{}, api.Errorf(api.Unavailable, "the tenant's wrapped key can't be read from storage: %v", err)
+	case state.Head.Lease == 0:
+		return Record{}, api.Errorf(api.KeyDenied, "storage has lost the wrapped key %s: restore the tenant from a backup", name)
+	}
+	return Parse(name, state.Head)
+}
+
+// Scan yields the records whose names have a prefix, shredded ones too. An error ends it.
+func Scan(ctx context.Context, s storage.Heads, prefix string) iter.Seq2[Record, error] {
+	return func(yield func(Record, error) bool) {
+		for page, err := range storage.Pages(ctx, s, storage.Query{Prefix: prefix, Limit: pageSize}) {
+			if err != nil {
+				yield(Record{}, err)
+				return
+			}
+			for _, e := range page.Entries {
+				if r, err := Parse(e.Name, e.Head); !yield(r, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
+}
+
+const pageSize = 1000
+
+// ShreddedError is what whoever needs a shredded key is told.
+func (r Record) ShreddedError() error {
+	return api.Errorf(api.KeyDenied, "%s was shredded at %s, so nothing can read it", r.TenantName(), r.At.UTC().Format(time.RFC3339))
+}
+
+// Unwrap asks the record's key service for its key, at once. Its errors are as those of [Ring.Key].
+func (r Record) Unwrap(ctx context.Context, client *kms.Client) (*crypt.Key, error) {
+	if r.Shredded {
+		return nil, r.ShreddedError()
+	}
+	u, err := kms.Parse(r.KMS)
+	if err != nil {
+		return nil, err
+	}
+	key, err := client.Unwrap(ctx, u, r.Wrapped, r.ID())
+	return key, explain(r.TenantName(), err)
+}
+
+// A serviceError is an answer of the API, whose cause is a key service's error.
+type serviceError struct {
+	answer *api.Error
+	cause  error
+}
+
+func (e serviceError) Error() string   { return e.answer.Error() }
+func (e serviceError) Unwrap() []error { return []error{e.answer, e.cause} }
+
+func explain(tenant string, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case kms.Refused(err):
+		return serviceError{api.Errorf(api.KeyDenied, "the key of %s can't be used: %v", tenant, err), err}
+	}
+	return serviceError{api.Errorf(api.Unavailable, "the key service of %s can't be used just now: %v", tenant, err), err}
+}

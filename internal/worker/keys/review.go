@@ -1,0 +1,188 @@
+package keys
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"paddock/internal/base/crypt"
+	"paddock/internal/base/parallel"
+	"paddock/internal/worker/keys/kms"
+)
+
+// This file decides which keys stay in memory.
+
+const (
+	reviewEvery = 2 * time.Second
+	// checkEvery is how often a master key that is in use is tried. A review takes up to two calls' time, so a denial closes its tenants within 40 s.
+	checkEvery = 20 * time.Second
+	// keepFor is how long a key that nothing needs stays.
+	keepFor = 20 * time.Second
+
+	checksAtOnce = 256
+)
+
+// Users are the parts of a worker that need keys.
+type Users struct {
+	// InUse returns the keys of the databases that are open.
+	InUse func() map[crypt.KeyID]bool
+	// Holds says whether this worker has a replica of a tenant, and so may have to take it over.
+	Holds func(tenant string) bool
+	// Withdrawn hears that keys have been withdrawn.
+	Withdrawn func()
+}
+
+// Run reviews the keys until ctx ends, and at once when news has a value.
+func (r *Ring) Run(ctx context.Context, users Users, news <-chan struct{}) {
+	for tick := time.Tick(reviewEvery); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		case <-news:
+		}
+		r.Review(ctx, users, time.Now())
+	}
+}
+
+// Review drops the keys that nothing needs, and withdraws those that have been shredded or are denied. One runs at a time.
+func (r *Ring) Review(ctx context.Context, users Users, now time.Time) {
+	r.mu.Lock()
+	maps.DeleteFunc(r.failures, func(_ crypt.KeyID, f failure) bool { return now.Sub(f.until) > time.Minute })
+	all := slices.Collect(maps.Values(r.held))
+	r.mu.Unlock()
+	if len(all) == 0 {
+		clear(r.checked)
+		return
+	}
+	defer users.Withdrawn()
+	inUse, byMaster := users.InUse(), map[string][]*held{}
+	for _, h := range all {
+		if h.used.Swap(false) || inUse[h.key.ID()] {
+			h.usedAt = now
+		} else if now.Sub(h.usedAt) >= keepFor && !users.Holds(r.recordOf(h).TenantName()) {
+			r.drop(h)
+		}
+	}
+	r.rereadChanged(ctx, all)
+	due := map[string]bool{}
+	for _, h := range all {
+		master := r.recordOf(h).KMS
+		byMaster[master] = append(byMaster[master], h)
+		if h.usedAt.After(r.checked[master]) && now.Sub(r.checked[master]) >= checkEvery && h.key.Withdrawn() == nil {
+			due[master] = true
+		}
+	}
+	maps.DeleteFunc(r.checked, func(master string, _ time.Time) bool { return byMaster[master] == nil })
+	var mu sync.Mutex
+	_ = parallel.Each(checksAtOnce, slices.Collect(maps.Keys(due)), func(master string) error {
+		if r.check(ctx, byMaster[master]) {
+			mu.Lock()
+			defer mu.Unlock()
+			r.checked[master] = now
+		}
+		return nil
+	})
+}
+
+func (r *Ring) recordOf(h *held) Record {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return h.record
+}
+
+// drop spares a key that has just been asked for, since a database may be about to open with it.
+func (r *Ring) drop(h *held) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !h.used.Load() {
+		delete(r.held, h.key.ID())
+	}
+}
+
+func (r *Ring) withdrawKey(h *held, why error) {
+	if h.key.Withdrawn() != nil {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	h.key.Withdraw(keyError{why})
+	r.withdraw.Inc()
+	delete(r.held, h.key.ID())
+	r.failures[h.key.ID()] = failure{why, time.Now().Add(errorLasts)}
+}
+
+// rereadChanged brings the records up to the cluster's changes. One that can't be read now is tried again at the next review.
+func (r *Ring) rereadChanged(ctx context.Context, all []*held) {
+	changes := r.cfg.Records.Current().KeyChanges
+	r.mu.Lock()
+	var stale []*held
+	for _, h := range all {
+		if h.changes == changes.Count {
+			continue
+		}
+		if names, known := changes.Since(h.changes); !known || slices.Contains(names, h.record.TenantName()) {
+			stale = append(stale, h)
+		} else {
+			h.changes = changes.Count
+		}
+	}
+	r.mu.Unlock()
+	r.reread(ctx, stale)
+}
+
+// reread leaves the records that it can't read as they are. It withdraws the keys that are shredded.
+func (r *Ring) reread(ctx context.Context, some []*held) {
+	ctx, cancel := context.WithTimeout(ctx, callWait)
+	defer cancel()
+	changes := r.changes()
+	_ = parallel.Each(checksAtOnce, some, func(h *held) error {
+		record, err := read(ctx, r.cfg.Storage, r.recordOf(h).Name)
+		if err != nil {
+			return err
+		}
+		if record.Shredded {
+			r.withdrawKey(h, record.ShreddedError())
+			return nil
+		}
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		h.record, h.changes = record, changes
+		return nil
+	})
+}
+
+// check tries the master key of some keys, on one of them. It says whether that settles it until the next check is due.
+func (r *Ring) check(ctx context.Context, keys []*held) bool {
+	calling, cancel := context.WithTimeout(ctx, callWait)
+	defer cancel()
+	one := keys[rand.N(len(keys))]
+	tried := r.recordOf(one)
+	_, err := r.services.unwrap(calling, tried, forChecks)
+	switch {
+	case errors.Is(err, kms.ErrRetired):
+		keys = []*held{one}
+	case !errors.Is(err, kms.ErrDenied):
+		if err != nil && ctx.Err() == nil {
+			r.cfg.Logger.Warn("a master key can't be checked; its open tenants go on", "kms", tried.KMS, "err", err)
+		}
+		return true
+	}
+	r.cfg.Logger.Warn("a master key is denied, so its tenants close", "kms", tried.KMS, "err", err)
+	denial, _ := errors.AsType[serviceError](err)
+	before := map[*held]time.Time{}
+	for _, h := range keys {
+		before[h] = r.recordOf(h).At
+	}
+	r.reread(ctx, keys) // a key may have been wrapped again. If storage can't say so, the denial stands
+	for _, h := range keys {
+		if now := r.recordOf(h); now.At.Equal(before[h]) {
+			r.withdrawKey(h, explain(now.TenantName(), denial.cause))
+		}
+	}
+	return false
+}

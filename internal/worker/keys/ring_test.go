@@ -1,0 +1,281 @@
+package keys
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"testing"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/crypt"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/parallel"
+	"paddock/internal/cluster"
+	"paddock/internal/storage"
+	"paddock/internal/storage/memory"
+	"paddock/internal/worker/keys/kms/kmstest"
+)
+
+// A world is some workers' rings, with one storage, one cluster record and one key service. The default group is encrypted.
+type world struct {
+	*testing.T
+	aws     *kmstest.AWS
+	storage storage.Storage
+	now     time.Time
+
+	mu     sync.Mutex
+	record *cluster.Record
+	stale  *cluster.Record // if set, what Current gives until a Refresh
+	rings  map[string]*Ring
+}
+
+func newWorld(t *testing.T) *world {
+	w := &world{T: t, aws: kmstest.StartAWS(t), storage: memory.New(), now: time.Now(), record: new(cluster.Record), rings: map[string]*Ring{}}
+	w.order("first")
+	return w
+}
+
+func (w *world) must(err error) {
+	w.Helper()
+	if err != nil {
+		w.Fatal(err)
+	}
+}
+
+func (w *world) Current() *cluster.Record {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.stale != nil {
+		return w.stale
+	}
+	return w.record
+}
+
+func (w *world) Refresh(context.Context) (*cluster.Record, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.stale = nil
+	return w.record, nil
+}
+
+func (w *world) Update(_ context.Context, change func(*cluster.Record) error) (*cluster.Record, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	text, _ := json.Marshal(w.record)
+	w.record = new(cluster.Record)
+	return w.record, errors.Join(json.Unmarshal(text, w.record), change(w.record))
+}
+
+func (w *world) master(name string) string { return w.aws.URL(name) + "&rate=1000000" }
+
+func (w *world) order(master string) {
+	_, _ = w.Update(w.Context(), func(r *cluster.Record) error {
+		g := r.Encryption[""]
+		g.KMS, g.Rotated, g.Round = w.master(master), g.Round > 0, g.Round+1
+		r.Encryption = map[string]cluster.Encryption{"": g}
+		return nil
+	})
+}
+
+func (w *world) changed(tenant string) {
+	_, _ = w.Update(w.Context(), func(r *cluster.Record) error {
+		r.KeyChanges.Note(tenant)
+		return nil
+	})
+}
+
+func (w *world) ring(node string) *Ring {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.rings[node] == nil {
+		w.rings[node] = New(Config{
+			Node: node, Storage: w.storage, Records: w, Workers: func() int { return 3 }, Logger: slog.New(slog.DiscardHandler),
+			Call: func(_ context.Context, to string, message []byte) ([]byte, error) { return w.ring(to).Answer(message) },
+		})
+	}
+	return w.rings[node]
+}
+
+func (w *world) mint(tenant string, o Origin) *crypt.Key {
+	w.Helper()
+	key, err := w.ring("writer").Mint(w.Context(), tenant, lease.NewTenantID(), o)
+	w.must(err)
+	return key
+}
+
+func (w *world) stored(tenant string, key *crypt.Key) Record {
+	w.Helper()
+	r, err := w.ring("writer").Record(w.Context(), tenant, key.ID())
+	w.must(err)
+	return r
+}
+
+// review lets a check come due on a worker that has those keys in use, or a replica of every tenant.
+func (w *world) review(node string, replicas bool, inUse ...*crypt.Key) {
+	used := map[crypt.KeyID]bool{}
+	for _, key := range inUse {
+		used[key.ID()] = true
+	}
+	w.now = w.now.Add(checkEvery)
+	w.ring(node).Review(w.Context(), Users{
+		InUse: func() map[crypt.KeyID]bool { return used }, Holds: func(string) bool { return replicas }, Withdrawn: func() {},
+	}, w.now)
+}
+
+func (w *world) sweep() cluster.Encryption {
+	w.Helper()
+	_, err := (&Sweeper{Ring: w.ring("sweeper"), Files: w.storage}).Sweep(w.Context())
+	w.must(err)
+	return w.Current().Encryption[""]
+}
+
+func TestEightThousandFailoversCallNoKeyService(t *testing.T) {
+	w := newWorld(t)
+	members, writer := []lease.Member{{Node: "writer"}, {Node: "standby"}}, w.ring("writer")
+	all := make([]*crypt.Key, 8000)
+	for i := range all {
+		all[i] = crypt.NewKey()
+		writer.keep(all[i], Record{Name: NameOf(fmt.Sprint("t", i), all[i].ID()), Wrapping: Wrapping{KMS: w.master("first")}}, 0)
+		writer.Give(all[i], members)
+	}
+	for w.ring("standby").Held(all[len(all)-1].ID()) == nil {
+		time.Sleep(time.Millisecond)
+	}
+	for range 3 {
+		w.review("standby", true)
+	}
+	checks := w.aws.Calls()
+	for i, key := range all {
+		for node, holders := range map[string][]lease.Member{"standby": nil, "stranger": members[1:]} {
+			if got, err := w.ring(node).Key(t.Context(), fmt.Sprint("t", i), key.ID(), holders); err != nil || got.ID() != key.ID() {
+				t.Fatalf("the %s got %v, %v", node, got, err)
+			}
+		}
+	}
+	if calls := w.aws.Calls() - checks; calls > 0 || checks > 1 {
+		t.Errorf("the failovers made %d calls, and the standby %d before", calls, checks)
+	}
+	for range 2 {
+		w.review("standby", false)
+	}
+	if w.ring("standby").Held(all[0].ID()) != nil {
+		t.Error("a key outlasts its replica")
+	}
+}
+
+func TestABurstOfWakesKeepsToTheRate(t *testing.T) {
+	w := newWorld(t)
+	const perSecond = 40 // a quarter for each of three workers
+	var names []string
+	ids := map[string]crypt.KeyID{}
+	for i := range 200 {
+		name := fmt.Sprint("t", i)
+		key := w.mint(name, Origin{})
+		r := w.stored(name, key)
+		r.KMS = w.aws.URL("first") + fmt.Sprint("&rate=", perSecond)
+		head := r.Head()
+		head.Seq++
+		w.must(w.storage.Publish(t.Context(), r.Name, head))
+		names, ids[name] = append(names, name), key.ID()
+	}
+	before, began := w.aws.Calls(), time.Now()
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	w.must(parallel.Each(parallel.All, names, func(name string) error {
+		if _, err := w.ring("woken").Key(ctx, name, ids[name], nil); err != nil && (api.CodeOf(err) != api.Unavailable || !Lacking(err)) {
+			return err
+		}
+		return nil
+	}))
+	if calls := w.aws.Calls() - before; float64(calls) > 2+time.Since(began).Seconds()*perSecond/4 {
+		t.Errorf("%d calls in %v", calls, time.Since(began))
+	}
+}
+
+func TestOnlyADenialOfItsPresentMasterKeyWithdrawsAKey(t *testing.T) {
+	w := newWorld(t)
+	stays, leaves, own := w.mint("stays", Origin{}), w.mint("leaves", Origin{}), w.mint("own", Origin{KMS: w.master("own")})
+	w.aws.Fail("first", "KMSInternalException")
+	w.review("writer", false, stays, leaves, own)
+	if err := stays.Withdrawn(); err != nil {
+		t.Fatalf("an outage withdrew a key: %v", err)
+	}
+
+	w.aws.Fail("first", "")
+	w.must(w.ring("other").Rewrap(t.Context(), w.stored("leaves", leaves), Wrapping{KMS: w.master("next"), Own: true})) // with no word to the writer
+	w.aws.Fail("first", "DisabledException")
+	w.review("writer", false, stays, leaves, own)
+	if api.CodeOf(stays.Withdrawn()) != api.KeyDenied || leaves.Withdrawn() != nil || own.Withdrawn() != nil {
+		t.Fatalf("after a denial of the group's key: %v, %v, %v", stays.Withdrawn(), leaves.Withdrawn(), own.Withdrawn())
+	}
+	if _, err := w.ring("writer").Key(t.Context(), "stays", stays.ID(), nil); api.CodeOf(err) != api.KeyDenied || !w.stored("stays", stays).Live() {
+		t.Fatalf("it gives %v, or has lost its wrapped key", err)
+	}
+
+	w.must(w.ring("other").Rewrap(t.Context(), w.stored("own", own), Wrapping{KMS: w.master("customer"), Own: true}))
+	w.changed("own")
+	w.aws.Fail("customer", "AccessDeniedException")
+	if w.review("writer", false, own); api.CodeOf(own.Withdrawn()) != api.KeyDenied {
+		t.Fatalf("the writer still checks the earlier master key: %v", own.Withdrawn())
+	}
+}
+
+func TestARotationMissesNoKeyAndBringsNoneBack(t *testing.T) {
+	w := newWorld(t)
+	kept, own, shredded := w.mint("kept", Origin{}), w.mint("own", Origin{KMS: w.master("own")}), w.mint("shredded", Origin{})
+	listed := w.stored("shredded", shredded)
+	_, err := w.ring("other").Shred(t.Context(), listed)
+	w.must(err)
+	w.changed("shredded")
+	if w.review("writer", true); api.CodeOf(shredded.Withdrawn()) != api.KeyDenied {
+		t.Errorf("a worker keeps a shredded key")
+	}
+	w.must(w.ring("other").Rewrap(t.Context(), listed, Wrapping{KMS: w.master("own"), Own: true}))
+
+	before := w.Current()
+	w.order("next")
+	w.aws.Fail("next", "ThrottlingException")
+	if g := w.sweep(); g.Wrapped == g.Round || g.Left.Keys != 1 || g.Left.Trouble == "" {
+		t.Errorf("with the new master key out of reach: %+v", g)
+	}
+	w.aws.Fail("next", "")
+	if g := w.sweep(); g.Wrapped != g.Round {
+		t.Errorf("afterwards: %+v", g)
+	}
+	w.stale = before // a worker that hasn't heard, and stores its key after the sweep
+	late := w.mint("late", Origin{})
+
+	w.aws.Fail("first", "NotFoundException")
+	for name, key := range map[string]*crypt.Key{"kept": kept, "late": late, "own": own} {
+		if _, err := w.ring("fresh").Key(t.Context(), name, key.ID(), nil); err != nil {
+			t.Errorf("without the first master key: %v", err)
+		}
+	}
+	if r := w.stored("shredded", shredded); r.Live() || !r.Shredded || w.stored("own", own).KMS != w.master("own") {
+		t.Errorf("the rotation has changed a key that isn't the group's: %+v", r)
+	}
+
+	w.record = before // as in a cluster that is restored from an earlier snapshot
+	if g := w.sweep(); g.KMS != w.master("next") {
+		t.Errorf("a record that has gone back stays at %s", g.KMS)
+	}
+}
+
+func FuzzAnswer(f *testing.F) {
+	giver, key := New(Config{}), crypt.NewKey()
+	giver.held[key.ID()] = &held{key: key, record: Record{Name: NameOf("acme", key.ID())}}
+	f.Add(giver.message([]crypt.KeyID{key.ID()}, []crypt.KeyID{{1}}))
+	f.Fuzz(func(t *testing.T, message []byte) {
+		r := New(Config{})
+		_, _ = r.Answer(message)
+		for id, h := range r.held {
+			if h.key.ID() != id || h.record.ID() != id {
+				t.Errorf("it keeps %s as %s", h.key, h.record.Name)
+			}
+		}
+	})
+}

@@ -1,0 +1,307 @@
+package keys
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"paddock/api"
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/pace"
+	"paddock/internal/cluster"
+	"paddock/internal/storage"
+	"paddock/internal/worker/pages/pagefile"
+	"paddock/internal/worker/tenant/deleted"
+	"paddock/internal/worker/tenant/settings"
+)
+
+const (
+	// DisksForget is how long workers' disks may keep what storage has deleted.
+	DisksForget = time.Hour
+
+	sweepEvery, longestRest = time.Second, 6 * time.Hour
+	// While only history is left to expire, a sweep rests for so many times as long as it took.
+	restFactor   = 100
+	sweptAtOnce  = 32
+	convertWait  = 2 * time.Hour
+	mostExamples = 5
+)
+
+// A Sweeper takes the groups that are to be encrypted through all their tenants and keys, until nothing is left to do.
+// It says in the cluster record how far each has come. Several at once are safe, but get in each other's way.
+type Sweeper struct {
+	Ring  *Ring
+	Files storage.Files
+	// Convert has a tenant's writer encrypt it.
+	Convert func(ctx context.Context, name string, id lease.TenantID) error
+	// Active says whether this worker should do the work now.
+	Active func() bool
+}
+
+// Run works until ctx ends.
+func (s *Sweeper) Run(ctx context.Context) {
+	ctx = pace.WithRank(ctx, pace.Background)
+	var next time.Time
+	var last *cluster.Record
+	for ctxtime.Sleep(ctx, sweepEvery) {
+		record := s.Ring.cfg.Records.Current()
+		// A new order or a shorter retention may let the work go on.
+		news := last == nil || ordered(record, last) || record.Lowerings != last.Lowerings
+		if len(s.due(record)) == 0 || record.Copying() || !news && time.Now().Before(next) || !s.Active() {
+			continue
+		}
+		began := time.Now()
+		busy, err := s.Sweep(ctx)
+		if err != nil && ctx.Err() == nil {
+			s.Ring.cfg.Logger.Warn("can't go through the tenants that are to be encrypted; will try again", "err", err)
+		}
+		rest := min(restFactor*time.Since(began), longestRest)
+		if busy || err != nil {
+			rest = 0
+		}
+		last, next = record, time.Now().Add(max(rest, 2*sweepEvery))
+	}
+}
+
+func ordered(now, before *cluster.Record) bool {
+	return !maps.EqualFunc(now.Encryption, before.Encryption, func(a, b cluster.Encryption) bool { return a.Round == b.Round })
+}
+
+// due returns the groups that need a sweep. One that is clear gets a last one, for a plain import that was still on its way.
+func (s *Sweeper) due(record *cluster.Record) map[string]cluster.Encryption {
+	groups, now := maps.Clone(record.Encryption), s.Ring.cfg.Clock.Now()
+	maps.DeleteFunc(groups, func(_ string, g cluster.Encryption) bool {
+		return g.Wrapped == g.Round && (g.Confirmed || !g.ClearAt.IsZero() && now.Before(g.Since.Add(DisksForget)))
+	})
+	return groups
+}
+
+// A sweep is one pass.
+type sweep struct {
+	*Sweeper
+	groups map[string]cluster.Encryption
+	work   errgroup.Group
+
+	mu     sync.Mutex
+	left   map[string]*api.EncryptionLeft
+	later  map[string]Wrapping // of a group's key that has a later round than the record, which has gone back
+	worked map[string]bool     // some of the group's tenants or keys were changed, so only the next pass knows what is left
+}
+
+// Sweep makes one pass, and says whether it has changed anything.
+func (s *Sweeper) Sweep(ctx context.Context) (busy bool, _ error) {
+	record, err := s.Ring.cfg.Records.Refresh(ctx)
+	if err != nil {
+		return false, err
+	}
+	p := &sweep{Sweeper: s, groups: s.due(record), left: map[string]*api.EncryptionLeft{}, later: map[string]Wrapping{}, worked: map[string]bool{}}
+	p.work.SetLimit(sweptAtOnce)
+	for group := range p.groups {
+		p.left[group] = new(api.EncryptionLeft)
+	}
+	began := s.Ring.cfg.Clock.Now()
+	err = cmp.Or(p.rotate(ctx), p.convert(ctx, false), p.countDeleted(ctx))
+	_ = p.work.Wait() // failures are counted
+	if err == nil {
+		err = p.convert(ctx, true)
+		_ = p.work.Wait()
+	}
+	if err != nil {
+		return false, err
+	}
+	return len(p.worked) > 0, p.report(ctx, began)
+}
+
+func (p *sweep) count(group, name string, which func(*api.EncryptionLeft) *int, trouble error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	left := p.left[group]
+	if *which(left)++; trouble != nil {
+		left.Trouble = cmp.Or(left.Trouble, fmt.Sprintf("%s: %.300v", name, trouble))
+	}
+	if left.Examples = append(left.Examples, name); len(left.Examples) > 1 {
+		slices.Sort(left.Examples)
+		left.Examples = slices.Compact(left.Examples)
+		left.Examples = left.Examples[:min(len(left.Examples), mostExamples)]
+	}
+}
+
+func (p *sweep) noteWork(group string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.worked[group] = true
+}
+
+func plain(l *api.EncryptionLeft) *int   { return &l.Plain }
+func history(l *api.EncryptionLeft) *int { return &l.History }
+
+// rotate wraps again the keys from before their groups' rounds, those of deleted tenants too.
+func (p *sweep) rotate(ctx context.Context) error {
+	if !slices.ContainsFunc(slices.Collect(maps.Values(p.groups)), func(g cluster.Encryption) bool { return g.Wrapped != g.Round }) {
+		return nil
+	}
+	for record, err := range Scan(ctx, p.Ring.cfg.Storage, storage.KeyPrefix) {
+		if err != nil {
+			return err
+		}
+		g, due := p.groups[record.Group]
+		if !due || !record.Live() || record.Own {
+			continue
+		}
+		if record.Round > max(g.Round, p.later[record.Group].Round) {
+			p.later[record.Group] = record.Wrapping
+		}
+		if record.Round >= g.Round {
+			continue
+		}
+		p.work.Go(func() error {
+			if err := p.Ring.rewrap(ctx, record, Wrapping{KMS: g.KMS, Group: record.Group, Round: g.Round}, forRotation); err != nil {
+				p.count(record.Group, record.TenantName(), func(l *api.EncryptionLeft) *int { return &l.Keys }, err)
+			}
+			return nil
+		})
+	}
+	return nil
+}
+
+// convert goes through the tenants. Once their heads show that a group has nothing plain, a second time looks at their files.
+func (p *sweep) convert(ctx context.Context, files bool) error {
+	wanted := map[string]bool{}
+	p.mu.Lock()
+	for group, g := range p.groups {
+		if looksClear := g.HadPlain && !p.left[group].AnyPlain(); !g.Confirmed && (!files || looksClear) {
+			wanted[group] = true
+		}
+	}
+	p.mu.Unlock()
+	if len(wanted) == 0 {
+		return nil
+	}
+	for e, err := range storage.Scan(ctx, p.Ring.cfg.Storage, "") {
+		if err != nil {
+			return err
+		}
+		group, m, err := readHead(e.Name, e.Head)
+		switch {
+		case err != nil:
+			return err
+		case !wanted[group]:
+		case files:
+			p.work.Go(func() error { p.lookAtFiles(ctx, group, e.Name, m); return nil })
+		case !m.Encrypted() || m.EncryptedFrom == pagefile.Converting:
+			p.work.Go(func() error { p.convertOne(ctx, group, e); return nil })
+		case m.Tags.Plain(): // its writer or the janitor is at them
+			p.count(group, e.Name, plain, nil)
+		case !m.AllEncrypted():
+			p.count(group, e.Name, history, nil)
+		}
+	}
+	return nil
+}
+
+func readHead(name string, head lease.Head) (group string, m pagefile.Manifest, err error) {
+	its, settingsErr := settings.Read(head.Settings)
+	m, err = pagefile.ParseManifest(head.Manifest)
+	if err = errors.Join(settingsErr, err); err != nil {
+		err = fmt.Errorf("the head of %s: %w", name, err)
+	}
+	return its.Group, m, err
+}
+
+func (p *sweep) convertOne(ctx context.Context, group string, e storage.Entry) {
+	ctx, cancel := context.WithTimeout(ctx, convertWait)
+	defer cancel()
+	if err := p.Convert(ctx, e.Name, e.Head.Tenant); err != nil && api.CodeOf(err) != api.TenantNotFound {
+		p.count(group, e.Name, plain, err)
+		return
+	}
+	p.count(group, e.Name, history, nil)
+	p.noteWork(group)
+}
+
+// lookAtFiles finds those that a sweep of expired history has yet to delete, and those of namesakes that were purged.
+func (p *sweep) lookAtFiles(ctx context.Context, group, name string, m pagefile.Manifest) {
+	if m.EncryptedFrom == 0 {
+		return
+	}
+	files, err := p.Files.ListFiles(ctx, name)
+	if err != nil || slices.ContainsFunc(files, func(f storage.File) bool { return pagefile.IsPlain(f.Name) }) {
+		p.count(group, name, history, err)
+	}
+}
+
+// countDeleted counts the deleted tenants that are kept with plain files. Nothing converts those.
+func (p *sweep) countDeleted(ctx context.Context) error {
+	for e, err := range storage.Scan(ctx, p.Ring.cfg.Storage, deleted.Prefix) {
+		if err != nil {
+			return err
+		}
+		kept, err := deleted.Read(e.Name, e.Head)
+		if err != nil {
+			return err
+		}
+		group, m, err := readHead(e.Name, kept.Head)
+		if err != nil {
+			return err
+		}
+		if _, due := p.groups[group]; due && !m.AllEncrypted() && (!kept.OnlyTags || !m.Converted()) {
+			p.count(group, kept.Name, func(l *api.EncryptionLeft) *int { return &l.Deleted }, nil)
+		}
+	}
+	return nil
+}
+
+// after returns a group's state, given a pass that began at that time.
+func after(g cluster.Encryption, left api.EncryptionLeft, began, now time.Time) cluster.Encryption {
+	if g.Left, g.Swept = left, true; left.Keys == 0 {
+		g.Wrapped = g.Round
+	}
+	switch {
+	case left.AnyPlain():
+		g.HadPlain, g.ClearAt, g.Confirmed = true, time.Time{}, false
+	case g.ClearAt.IsZero() && g.HadPlain:
+		g.ClearAt = now.Add(DisksForget).UTC()
+	case g.ClearAt.IsZero():
+		g.ClearAt = now.UTC()
+	}
+	g.Confirmed = g.Confirmed || !left.AnyPlain() && began.After(g.Since.Add(DisksForget))
+	return g
+}
+
+func (p *sweep) report(ctx context.Context, began time.Time) error {
+	now, changed := p.Ring.cfg.Clock.Now(), map[string]cluster.Encryption{}
+	for group, g := range p.groups {
+		next := after(g, *p.left[group], began, now)
+		if later, found := p.later[group]; found { // the earlier master key may have been destroyed
+			next.KMS, next.Round, next.Rotated = later.KMS, later.Round, true
+		}
+		if !next.Equal(g) {
+			changed[group] = next
+		}
+	}
+	if len(changed) == 0 {
+		return nil
+	}
+	_, err := p.Ring.cfg.Records.Update(ctx, func(r *cluster.Record) error {
+		for group, next := range changed {
+			was := r.Encryption[group]
+			if was.Round != p.groups[group].Round { // the next pass is for that order
+				was.HadPlain = was.HadPlain || next.HadPlain
+				next = was
+			} else if was.Wrapped != next.Wrapped && next.Rotated {
+				r.KeyChanges.Note("")
+			}
+			r.Encryption[group] = next
+		}
+		return nil
+	})
+	return err
+}

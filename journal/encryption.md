@@ -1,0 +1,64 @@
+# A key for each tenant, and shredding
+
+## The problem
+
+A search found a stored account number in workers' logs, the disk cache, every store and the backup. The only way to erase one customer from backups was to prune everybody's.
+A lost key loses the books, so each choice below was weighed first by what could go wrong, and then by how few mechanisms it needs.
+
+## What is encrypted
+
+1. **Whole files and records.** It is the least code. But the janitor reads catalogs to know which files may go, and a backup reads catalogs, spans and records to judge a copy. Both would need every
+   tenant's key. One customer who revoked a key would then hold back the backup's lag for good, and the backup's machine could read everything. On paper.
+2. **Only pages and receipts.** The index has an unkeyed hash of each page, and each change has the database's checksum. With those, a guess at a salary can be tested, even after a shred. On paper.
+3. **Everything, with an outline in the clear.** Chosen. Pages, patches and index nodes are encrypted as they are. A block or a record is an *envelope*: an outline, and the encrypted content.
+   The outline has the content's own format, without whatever comes from the rows. So the janitor and the backups kept their code, and only get less when they have no key.
+   A backup can't walk an encrypted index, so each catalog has a hash of the pieces in each encrypted file.
+
+A file is encrypted if bit 48 of its number is set. That changed no format that names files, keeps them in order, and lets a listing show whether a plain one is left.
+
+## The cipher, and nonces
+
+AES-GCM with random nonces is good for 2³² messages, which a tenant with 500 commits a second reaches in 99 days. A counter would have to survive failovers, forks, restores and storage that goes back, and the last of those grants the same leases again.
+XChaCha20-Poly1305 has room for a random nonce in every message, and is one call of Go's library. It adds 40 bytes to each piece and about 65 to each record, and takes 1.0 µs more to encode a record of 500 bytes.
+
+Temporary files and the spill file use AES-CTR under a key that only the process has, with a new nonce for each write, and keep their checksums in memory. Writing and reading back 4 KiB then takes 8.2 µs instead of 3.5.
+It was first always on. That was simpler, but clusters with no key would have paid, so it starts with the cluster's first key. A worker that only forwards a request doesn't know its tenant, so it can't go by tenant.
+
+## Where keys live
+
+| Option | Verdict |
+|---|---|
+| In the tenant's head | Every snapshot has that, so a locked backup would keep the key |
+| One key for each master key, unwrapped once, which wraps the tenants' locally | Wakes would call no service. But customers' own master keys still need all that follows, so it only adds a mechanism |
+| A head for each name, with a list of keys | A name that tests use again and again would grow without bound |
+| **A head for each key, `.key.NAME.ID`** | Chosen. It is as durable as any head, and lies in its tenant's group of stores, so the loss of another group doesn't take it |
+
+The id is a digest of the key, so a wrong key is noticed before anything is written with it, even for an empty tenant. Each wrapping is unwrapped once before it is stored.
+A shred turns the head into a tombstone, which the stores already took as an order to erase its earlier versions from their index. On S3 the versions of the object are deleted.
+
+A shred must never take the key of a tenant that is being created under the same name. So a creation makes its key after its claim, and a shred lists the keys, claims the name, and only then destroys what it listed.
+
+`gocloud.dev/secrets` has the same URLs. But it reports an expired token and a denied key alike, and only one of those may close a tenant, so the two services' own clients are used directly.
+
+## Failovers and denial
+
+The writer sends its key to its standbys, in batches, whenever their replicas change. Any other worker asks the head's members before it asks the service, which covers moves, and a writer that has restarted.
+A wrong guess: that a lease has one set of members, so that one gift for each lease would do. A wake's first head can have fewer, and the test of an outage found standbys with no key.
+
+Checking each of 120,000 held keys twice a minute would take twice the default rate. So a worker checks each master key that it has in use, on one of its keys, every 20 s.
+Rewraps and shreds are noted in a short list in the cluster record. From that one list, workers learn which records to read again, and backups which to copy.
+
+A denied tenant is put to sleep with the key that its writer still has, so no log is left waiting.
+
+## Conversion
+
+The writer publishes a head that names the key, and only then encrypts. Each checkpoint then moves up to 32 MiB out of plain files, as a compaction does, and tags are stored again with the same bytes.
+Rewriting the history was weighed and dropped: links, replicas' generations and backups' checks of descent all go by its hashes, and it expires in a week anyway.
+
+A group's round of rotation was first a counter. A test that restored an old snapshot showed that the record then counts again through rounds that the keys already have, so a rotation could pass over keys and report success.
+It is now the time of the order, and a sweep that finds a key with a later round takes that order over.
+
+## The keys' backup
+
+Snapshots of all keys, which expire after a day, would rewrite two million keys for each new tenant, or else lag behind the data. The place is instead a mirror with one object for each key, written before the first copy that needs it.
+It deletes only for a tombstone or a later wrapping, never because the cluster lacks a key. There are no old copies to expire.
