@@ -47,12 +47,25 @@ const (
 // Outside a transaction, the baton of a stream that the writer holds begins with it.
 const Turnless = "."
 
-// Lent is the last sign. It says that a standby has borrowed the transaction, or may, and so should get its next request.
+// Lent follows that. It says that a standby has borrowed the transaction, or may, and so should get its next request.
 const Lent = "@"
+
+// Awaited is the last sign. It says that other writers queue for the transaction's write turn.
+const Awaited = "^"
+
+// IsAwaited says whether the answer to a pipeline, as its worker has made it, ends with a baton that has that sign.
+func IsAwaited(answer []byte) bool {
+	rest, held := bytes.CutSuffix(answer, []byte(`","base_url":null}`))
+	if !held {
+		return false
+	}
+	mark, rest := CutMark(rest[bytes.LastIndexByte(rest, '"')+1:])
+	return mark == Open && bytes.HasPrefix(bytes.TrimPrefix(rest, []byte(Lent)), []byte(Awaited))
+}
 
 // CutSpoilt takes what [CutMark] has left, and says whether a request that no writer saw has changed the stored SQL, or may have.
 func CutSpoilt(rest []byte) (signed []byte, has, mayHave bool) {
-	signed = bytes.TrimLeft(rest, spoilt+unread+Turnless+Lent)
+	signed = bytes.TrimLeft(rest, spoilt+unread+Turnless+Lent+Awaited)
 	signs := rest[:len(rest)-len(signed)]
 	return signed, bytes.Contains(signs, []byte(spoilt)), bytes.Contains(signs, []byte(unread))
 }

@@ -98,13 +98,15 @@ func newRunner() *runner { return &runner{call: make(chan struct{}, 1)} }
 
 // A loop always has a runner that is active, waits for the poller, or is coming.
 type loop struct {
-	poller    *poller
-	anyActive atomic.Bool // so that Block costs an idle loop nothing
+	poller     *poller
+	anyActive  atomic.Bool  // so that Block costs an idle loop nothing
+	expectedBy atomic.Int64 // see [Expect]
 
 	mu sync.Mutex
 	agenda
 	crew
 	epoch    uint64 // see [crew.active]
+	spinning bool   // a runner that waits does so
 	load     load
 	watchdog *watchdog
 	idle     []*runner // the latest last
@@ -277,9 +279,9 @@ func (l *loop) do(job Job, began time.Duration) time.Duration {
 func (l *loop) await(r *runner) (parked, wanted bool) {
 	l.waiting++
 	heard := false
-	if l.load.busy {
+	if spins, lingers := l.spins(), l.load.busy; spins || lingers {
 		relaying := l.relaying
-		l.relaying = false
+		l.relaying, l.spinning = false, l.spinning || spins
 		if relaying {
 			l.poller.setRelay(false)
 		}
@@ -287,8 +289,14 @@ func (l *loop) await(r *runner) (parked, wanted bool) {
 		if relaying {
 			runtime.Gosched() // which wakes another thread, to take this one's place at Go's poller
 		}
-		heard = l.poller.poll(&r.batch, lingerMillis)
+		if spins {
+			heard = l.spin(r)
+		}
+		if !heard && lingers {
+			heard = l.poller.poll(&r.batch, lingerMillis)
+		}
 		l.mu.Lock()
+		l.spinning = l.spinning && !spins
 	}
 	if !heard && l.waiting == 1 && l.empty() {
 		if l.parked = true; !l.relaying {

@@ -11,6 +11,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/httpconn"
+	"paddock/internal/base/loop"
 	"paddock/internal/base/mux"
 	"paddock/internal/base/patience"
 	"paddock/internal/clients/delivery"
@@ -101,6 +102,9 @@ func (e *clientCall) Delivered(reply delivery.Reply, err error) {
 	case reply.Stream != nil:
 		go stream(reply, e.to)
 	default:
+		if hrana.IsAwaited(reply.Body) {
+			loop.Expect()
+		}
 		e.to.Answer(reply.Answer)
 		if !e.Lent && cap(e.Body) <= smallBody {
 			*e = clientCall{Request: delivery.Request{Body: e.Body[:0], Room: e.Room}}

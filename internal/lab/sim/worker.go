@@ -85,7 +85,6 @@ func (k *worker) boot() {
 	k.disk.synced = k.disk.end
 	k.disk.witness()
 	k.node.Synced(k.disk.end)
-	k.node.SetSerialSyncs(w.chance(0.5))
 	k.followSetting(w.FullHeads)
 	k.readFleet()
 	k.checkLog()

@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"paddock/internal/base/level"
 	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/admit"
@@ -111,6 +112,9 @@ const maxContention = 100 * time.Millisecond
 func (a *admission) noteTurn(state turnState) {
 	x := a.x
 	x.turn, x.turnAt = state, x.engine.now()
+	if state == writing {
+		x.db.awaitedUntil.Store(int64(x.turnAt + awaitedFor))
+	}
 	if x.plan.Open() && !x.req.Concurrent {
 		x.db.contention.Add(int64(min(x.turnAt-x.req.tab.opened, maxContention)))
 	}
@@ -122,6 +126,14 @@ func (d *Database) TakeContention() time.Duration { return time.Duration(d.conte
 
 // Contended says whether any request waits for the write turn.
 func (d *Database) Contended() bool { return d.turn.Contended() }
+
+// awaitedFor is how long after one wait for the write turn the next is likely.
+const awaitedFor = 50 * time.Millisecond
+
+// awaited says whether a request waits for the write turn, or is likely to before a transaction that has it ends.
+func (d *Database) awaited() bool {
+	return level.Has(level.Fourth) && (d.engine.now() < time.Duration(d.awaitedUntil.Load()) || d.turn.Contended())
+}
 
 // HasTurn says whether a request that is being served has the write turn. Any goroutine may call it.
 func (req *Request) HasTurn() bool { return req.tab.hasTurn.Load() }

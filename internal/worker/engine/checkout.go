@@ -284,6 +284,7 @@ func (c *checkout) batonOf(inTransaction, held bool) []byte {
 	b.NeedsWriter = x.gone || c.needsWriter()
 	b.Turnless, b.Concluded = x.turn != writing, x.concluded && b.Lost
 	b.Lent = x.req.stream != nil || x.req.tape != nil && x.req.tape.role == borrowing
+	b.Awaited = inTransaction && !b.Turnless && (x.req.tape.lent() && x.req.tape.footing.awaited || x.db.awaited())
 	if b.Lost || x.gone {
 		b.Cause = x.cause
 	}

@@ -43,17 +43,18 @@ type Database struct {
 	earlier  earlier
 	plain    plainCommits
 
-	turn        fair.Queue // its holder alone uses pages.Writer
-	abandoned   abandoned
-	reads       fair.Queue
-	rehearsals  fair.Queue
-	share       admit.Share
-	usage       usage
-	activity    activityList
-	idleCursors atomic.Int32
-	contention  atomic.Int64 // see TakeContention
-	tempBytes   atomic.Int64
-	memory      atomic.Int64 // what its connections take beyond the ordinary
+	turn         fair.Queue // its holder alone uses pages.Writer
+	abandoned    abandoned
+	reads        fair.Queue
+	rehearsals   fair.Queue
+	share        admit.Share
+	usage        usage
+	activity     activityList
+	idleCursors  atomic.Int32
+	contention   atomic.Int64 // see TakeContention
+	awaitedUntil atomic.Int64 // see awaited
+	tempBytes    atomic.Int64
+	memory       atomic.Int64 // what its connections take beyond the ordinary
 
 	// defined counts the changes of the schema or its statistics, which don't all raise the schema's cookie. A
 	// borrower's has its writer's as of the last loan.

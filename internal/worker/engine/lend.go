@@ -95,7 +95,7 @@ func (d *Database) Lend(req *Request, recall func(name loan.Name, ended <-chan s
 	if t.resumed != nil || t.lent != nil || s.cancelled.Load() || !t.lender.Lend(loan.Name(s.id), d.engine.now()) {
 		return loan.Loan{}, false
 	}
-	o.now, o.defined = d.engine.cfg.Clock.Now(), t.idPrefix+d.defined.Load()
+	o.now, o.defined, o.awaited = d.engine.cfg.Clock.Now(), t.idPrefix+d.defined.Load(), d.awaited()
 	s.lent = &lending{footing: o.footing, stream: s, steps: len(o.Steps), recall: recall, ended: make(chan struct{})}
 	t.lent = s.lent
 	d.engine.metrics.loans.Inc()

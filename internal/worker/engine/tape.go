@@ -53,6 +53,7 @@ type footing struct {
 	seed    [32]byte // of the transaction's random bytes
 	now     time.Time
 	defined uint64 // see Database.defined
+	awaited bool   // see Database.awaited
 
 	// These are each side's own.
 	heardAt time.Duration // of now, by the borrower's engine
@@ -63,7 +64,7 @@ func (f *footing) append(b []byte) []byte {
 	b, _ = binary.Append(b, binary.LittleEndian, &f.limits) // all its fields have fixed sizes
 	b = wire.Bool(wire.Bool(wire.Bool(wire.Int(b, f.now.UnixNano()), f.migrated), f.rebuilds), f.operator)
 	b = wire.Bytes(wire.Bytes(b, f.access.rights), f.access.subject) // no read-only token's transaction is lent
-	return append(wire.Fixed(append(b, byte(f.noted)), f.defined), f.seed[:]...)
+	return append(wire.Fixed(append(wire.Bool(b, f.awaited), byte(f.noted)), f.defined), f.seed[:]...)
 }
 
 func readFooting(b []byte) (f footing, _ error) {
@@ -74,7 +75,7 @@ func readFooting(b []byte) (f footing, _ error) {
 	r := wire.NewReader(b[n:])
 	f.now, f.migrated, f.rebuilds, f.operator = time.Unix(0, r.Int()), r.Bool(), r.Bool(), r.Bool()
 	f.access = access{rights: rights.Rights(r.Text()), subject: r.Text()}
-	f.noted, f.defined = txn.Switch(r.Byte()), r.Fixed()
+	f.awaited, f.noted, f.defined = r.Bool(), txn.Switch(r.Byte()), r.Fixed()
 	copy(f.seed[:], r.Take(len(f.seed)))
 	return f, r.Close()
 }

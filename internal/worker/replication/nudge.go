@@ -23,9 +23,7 @@ func (r *Replicator) armNudge() {
 	if r.nudger.shared = r.nudger.armed; r.nudger.armed || !r.node.Relying() {
 		return
 	}
-	vitals := r.cfg.Peers.Health().Vitals()
-	r.node.SetSerialSyncs(worthSerialSyncs(vitals))
-	wait := vitals.Wait
+	wait := r.cfg.Peers.Health().Vitals().Wait
 	period := max(2*(wait[health.Links]+wait[health.Disk]), shortestNudge)
 	if wait[health.Links] == 0 || period >= protocol.TickInterval {
 		return // ticks will do

@@ -31,6 +31,7 @@ type Baton struct {
 	Spoilt        bool      // see [hrana.CutSpoilt]
 	Turnless      bool      // see [hrana.Turnless]; it is only written
 	Lent          bool      // see [hrana.Lent]
+	Awaited       bool      // see [hrana.Awaited]; it is only written
 
 	// A stream that the writer holds, if any, and how many requests it has answered.
 	Stream, Seq uint64
@@ -121,6 +122,9 @@ func (s *Signer) Encode(room *Room, tenant string, b *Baton) []byte {
 	}
 	if b.InTransaction && b.Lent {
 		text = append(text, hrana.Lent...)
+	}
+	if b.InTransaction && b.Awaited {
+		text = append(text, hrana.Awaited...)
 	}
 	text = base64.RawURLEncoding.AppendEncode(text, room.raw)
 	if b.InTransaction {

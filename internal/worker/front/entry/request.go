@@ -9,7 +9,9 @@ import (
 
 	"paddock/internal/base/buffer"
 	"paddock/internal/base/call"
+	"paddock/internal/base/hrana"
 	"paddock/internal/base/level"
+	"paddock/internal/base/loop"
 	"paddock/internal/base/patience"
 	"paddock/internal/base/readlease"
 	"paddock/internal/base/sqlcall"
@@ -142,6 +144,9 @@ func (r *request) conclude(answer call.Answer, err error) {
 	case answer.Rest == nil && len(answer.Body) > SmallAnswer && r.entry.Spool.Check(r.Tenant) != nil:
 		r.refuse(errNoRoomForAnswer)
 	default:
+		if hrana.IsAwaited(answer.Body) {
+			loop.Expect()
+		}
 		r.endAudit(nil)
 		r.end(answer, nil)
 	}

@@ -15,10 +15,6 @@ import (
 // vouchTimeout is how long a standby holds an answer whose condition it can't meet, before it gives up.
 const vouchTimeout = 2 * time.Second
 
-// SetSerialSyncs says whether a delegate's record should wait for the writer's fsync, and share the answer's
-// packet. That saves a packet, and costs the time of an fsync.
-func (n *Node) SetSerialSyncs(serial bool) { n.serialSyncs = serial }
-
 // delegate returns the standby of that name, if it can be expected to finish a wait promptly.
 func (t *Tenure) delegate(name string) *stream {
 	s := t.standby(name)

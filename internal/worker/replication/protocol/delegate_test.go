@@ -34,18 +34,15 @@ func (w *scripted) forward(standby *scripted, record string) *forwarded {
 }
 
 func TestAStandbyAnswersWithNoMessageOfItsOwn(t *testing.T) {
-	for _, serial := range []bool{false, true} {
-		s, writer, other, standby := withSpare(t)
-		writer.SetSerialSyncs(serial)
-		other.hurried = nil
-		write, read := writer.forward(standby, "x"), writer.forward(standby, "")
-		s.run()
-		if write.shown != nil || read.shown != nil {
-			t.Fatal(write.shown, read.shown)
-		}
-		if len(standby.hurried)+len(other.hurried) > 0 || slices.Contains(writer.hurried, other.name) || serial == (len(writer.hurried) > 0) {
-			t.Errorf("serial %v: hurried messages went to %v, %v and %v", serial, writer.hurried, standby.hurried, other.hurried)
-		}
+	s, writer, other, standby := withSpare(t)
+	other.hurried = nil
+	write, read := writer.forward(standby, "x"), writer.forward(standby, "")
+	s.run()
+	if write.shown != nil || read.shown != nil {
+		t.Fatal(write.shown, read.shown)
+	}
+	if len(standby.hurried)+len(other.hurried) > 0 || slices.Contains(writer.hurried, other.name) || len(writer.hurried) == 0 {
+		t.Errorf("hurried messages went to %v, %v and %v", writer.hurried, standby.hurried, other.hurried)
 	}
 }
 

@@ -50,8 +50,7 @@ type Node struct {
 	asking     []*confirmer // those that are due
 	rolls      map[partner]*roll
 
-	unfinished  []unfinished // answers that were delegated to this worker
-	serialSyncs bool
+	unfinished []unfinished // answers that were delegated to this worker
 
 	news []*tenant // see [Node.News]
 

@@ -135,7 +135,7 @@ func (t *Tenure) AppendFor(worker string, txid lease.TXID, payload []byte) error
 	for _, s := range t.standbys {
 		switch {
 		case s == delegate:
-			t.ship(s, Message{Delegated: true, Unhurried: t.node.serialSyncs, Records: records})
+			t.ship(s, Message{Delegated: true, Records: records})
 		case s.replica != 0 && s.sent == before.TXID:
 			t.ship(s, Message{Unhurried: unhurried || t.spare(s), Records: records})
 		case s.reading != nil:
