@@ -106,13 +106,13 @@ func (b *Borrower) find(id loan.ID) *transaction {
 // offer forwards a request that may get its transaction the write turn.
 func (b *Borrower) offer(ctx context.Context, req *call.Request, ask loan.Ask, done func(call.Answer, error)) {
 	tenant, grant := req.Tenant, req.Grant
-	outcome := b.noCopy
+	outcome, arrived := b.noCopy, func() {}
 	if req.Loan = b.offers[0]; b.Copies.Want(tenant, false) {
-		outcome, req.Loan = b.notLent, b.offers[1]
-		defer loop.Go(catchUp{b.Copies, tenant}) // while the request is on its way
+		outcome, req.Loan, arrived = b.notLent, b.offers[1], b.Copies.Prepare(tenant)
 	}
 	fault.Reach(fault.Offering)
 	b.Router.Start(ctx, req, func(answer call.Answer, err error) {
+		arrived()
 		var t *transaction
 		if l, unread := loan.ReadLoan(bytes.Clone(answer.Loan)); err == nil && unread == nil {
 			if l.Contended {
@@ -132,14 +132,6 @@ func (b *Borrower) offer(ctx context.Context, req *call.Request, ask loan.Ask, d
 		}
 	})
 }
-
-type catchUp struct {
-	copies *standby.Copies
-	tenant string
-}
-
-// Run implements [loop.Job].
-func (c catchUp) Run() { c.copies.CatchUp(c.tenant) }
 
 // accept returns nil if the loan has been recalled already.
 func (b *Borrower) accept(tenant string, ask loan.Ask, l loan.Loan, grant call.Grant, route lease.Route) *transaction {

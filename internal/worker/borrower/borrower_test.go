@@ -116,6 +116,8 @@ func (l emptyLog) AwaitTail(_ context.Context, name string, from lease.Pos, upTo
 	return l.Tail(name, from, upTo)
 }
 
+func (emptyLog) OnRecord(string, lease.Pos, func()) {}
+
 func (emptyLog) Recall(context.Context) ([]byte, lease.TXID, bool, error)   { return nil, 0, false, nil }
 func (emptyLog) Begin()                                                     {}
 func (emptyLog) Running()                                                   {}

@@ -57,6 +57,13 @@ func (r *Replicator) AwaitTail(ctx context.Context, tenant string, from lease.Po
 	return tail, err
 }
 
+// OnRecord calls wake once, when the tenant's newest replica may have a record after that position. wake must neither block nor call the replicator.
+func (r *Replicator) OnRecord(tenant string, after lease.Pos, wake func()) {
+	if _, err := r.tail(tenant, after, after.TXID+1, wake); !errors.Is(err, ErrNotYet) {
+		wake()
+	}
+}
+
 func (r *Replicator) tail(tenant string, from lease.Pos, upTo lease.TXID, wake func()) (tail Tail, err error) {
 	var refs []protocol.Ref
 	err = ErrStopped

@@ -25,7 +25,7 @@ func BenchmarkApply(b *testing.B) {
 			b.ResetTimer()
 			for w.taken < w.Last() {
 				w.taken = min(w.taken+lease.TXID(batch), w.Last())
-				w.copies.CatchUp(w.name)
+				w.copies.catchUp(w.copies.lookup(w.name))
 			}
 		})
 	}

@@ -49,6 +49,7 @@ type Log interface {
 	News([]replication.Standing) []replication.Standing
 	Tail(tenant string, from lease.Pos, upTo lease.TXID) (replication.Tail, error)
 	AwaitTail(ctx context.Context, tenant string, from lease.Pos, upTo lease.TXID) (replication.Tail, error)
+	OnRecord(tenant string, after lease.Pos, wake func())
 }
 
 // Config is what Copies need.
@@ -94,6 +95,8 @@ type entry struct {
 	copy                         atomic.Pointer[tenantCopy]
 	wanted, contended, demanding atomic.Int64 // readings of [Copies.now]
 	retry                        atomic.Int64
+	expected                     atomic.Int32 // holds: see [Copies.Prepare]
+	listens                      atomic.Bool  // for the next record
 	busy, gone                   atomic.Bool
 }
 

@@ -47,6 +47,7 @@ type world struct {
 	taken   lease.TXID
 	copies  *Copies
 	now     time.Duration
+	wake    chan func()
 }
 
 // A rig is what the worlds of one test share.
@@ -72,7 +73,7 @@ func newRig(t testing.TB) *rig {
 }
 
 func (r *rig) newWorld(t rapid.TB) *world {
-	w := &world{TB: t, rig: r, name: lease.NewTenantID().String()}
+	w := &world{TB: t, rig: r, name: lease.NewTenantID().String(), wake: make(chan func(), 1)}
 	w.copies = New(Config{
 		Log: w, Storage: r.storage, Pages: r.small, HeapBytes: 1 << 30, Logger: slog.New(slog.DiscardHandler),
 		OpenSQL: func(name string, id lease.TenantID, db *pages.DB) *engine.Database {
@@ -140,6 +141,8 @@ func (w *world) AwaitTail(_ context.Context, name string, from lease.Pos, upTo l
 	w.taken = max(w.taken, upTo)
 	return w.Tail(name, from, upTo)
 }
+
+func (w *world) OnRecord(_ string, _ lease.Pos, wake func()) { w.wake <- wake }
 
 // reopen takes a new lease, at the standby or elsewhere, and checks all that it opens.
 func (w *world) reopen(atStandby bool) {
@@ -299,8 +302,12 @@ func TestACopyIsRightOrRefusedInAnyHistory(t *testing.T) {
 				}
 				publish()
 			},
-			"catch up": func(*rapid.T) { w.copies.CatchUp(w.name) },
-			"hold":     func(*rapid.T) { _ = w.hold() },
+			"catch up": func(*rapid.T) {
+				if e := w.copies.lookup(w.name); e != nil {
+					w.copies.catchUp(e)
+				}
+			},
+			"hold": func(*rapid.T) { _ = w.hold() },
 			"evict": func(*rapid.T) {
 				r.small.Lend(1 << 40)
 				r.small.Lend(0)
@@ -437,7 +444,7 @@ func TestAHoldTakesLaterRecordsOnlyIfTheyChangeNoPage(t *testing.T) {
 			w.commit(w.history[1].content, false)
 		}
 		w.taken = w.Last()
-		w.copies.CatchUp(w.name)
+		w.copies.catchUp(w.copies.lookup(w.name))
 		h, err := w.copies.Hold(w.ctx, w.name, w.history[1].Version)
 		if errors.Is(err, ErrDiverged) != changes {
 			t.Fatalf("with changes %v, it gave %v", changes, err)
@@ -479,4 +486,23 @@ func TestATakeoverRecallsAHold(t *testing.T) {
 	if err := w.hold(); !errors.Is(err, ErrNoCopy) {
 		t.Errorf("a hold after the takeover gave %v", err)
 	}
+}
+
+func TestAPreparedCopyTakesEachRecordAsItComes(t *testing.T) {
+	t.Parallel()
+	w := newRig(t).newWorld(t)
+	defer w.close()
+	w.survey()
+	done := w.copies.Prepare(w.name)
+	wake := <-w.wake
+	for range 3 {
+		w.write(100, noise(uint64(w.Last()), 300))
+		w.taken = w.Last()
+		wake()
+		if wake = <-w.wake; w.copies.Applied(w.name) != w.Last() {
+			t.Fatalf("it has applied txid %d of %d", w.copies.Applied(w.name), w.Last())
+		}
+	}
+	done()
+	w.check(w.hold())
 }

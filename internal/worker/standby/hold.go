@@ -60,18 +60,53 @@ func (s *Copies) Demand(name string) {
 	}
 }
 
-// CatchUp applies the records that a copy lacks, unless it is in use. A [Copies.Hold] that follows then has little to do.
-func (s *Copies) CatchUp(name string) {
-	e, c := s.copyOf(name)
-	if c == nil || !c.tryEnter() {
+// Prepare has a copy take the records that it lacks, and those that come until done is called. A [Copies.Hold] that follows then has little to do.
+// It never blocks.
+func (s *Copies) Prepare(name string) (done func()) {
+	e := s.lookup(name)
+	if e == nil {
+		return func() {}
+	}
+	e.expected.Add(1)
+	loop.Go(preparation{s, e})
+	return func() { e.expected.Add(-1) }
+}
+
+// A preparation catches a copy up, and comes again with the next record. If the copy is in use, the release of its hold starts another.
+type preparation struct {
+	*Copies
+	entry *entry
+}
+
+// Run implements [loop.Job].
+func (p preparation) Run() {
+	e := p.entry
+	if e.expected.Load() == 0 {
 		return
 	}
+	if c, end := p.catchUp(e); c != nil && !e.listens.Swap(true) {
+		p.cfg.Log.OnRecord(c.name, end, func() {
+			e.listens.Store(false)
+			loop.Go(p)
+		})
+	}
+}
+
+// catchUp applies the records that a copy lacks, and returns it with its position. It returns nil if there is none that is free and sound.
+func (s *Copies) catchUp(e *entry) (*tenantCopy, lease.Pos) {
+	c := e.copy.Load()
+	if c == nil || !c.tryEnter() {
+		return nil, lease.Pos{}
+	}
 	defer c.leave()
-	tail, err := s.cfg.Log.Tail(name, c.pos, replication.AllOfIt)
+	tail, err := s.cfg.Log.Tail(c.name, c.pos, replication.AllOfIt)
 	if err == nil {
 		err = c.applyOnLoop(c.ctx, tail)
 	}
-	s.examine(e, c, err)
+	if s.examine(e, c, err); err != nil {
+		return nil, lease.Pos{}
+	}
+	return c, c.pos
 }
 
 func (c *tenantCopy) applyOnLoop(ctx context.Context, tail replication.Tail) error {
@@ -158,7 +193,9 @@ func (h *Hold) Release() {
 		h.copies.examine(h.entry, h.copy, h.copy.fail(err))
 	}
 	h.copy.report()
-	h.copy.leave()
+	if h.copy.leave(); h.entry.expected.Load() > 0 {
+		loop.Go(preparation{h.copies, h.entry})
+	}
 }
 
 // Drop is Release for a hold that couldn't read a page. The copy is built afresh, from the latest head.
