@@ -54,3 +54,18 @@ func BenchmarkReadHeader(b *testing.B) {
 		ReadHeader(body)
 	}
 }
+
+func TestOnlyAnAnswersOwnBatonIsAwaited(t *testing.T) {
+	t.Parallel()
+	for baton, want := range map[string]bool{"": false, "b": false, "+b/1": false, "+@b/1": false, "!^b/1": false, "+^b/1": true, "+@^b/1": true} {
+		var a Answer
+		a.Reset(nil, false)
+		a.write(`"+^b"`)
+		if got := IsAwaited(a.Finish([]byte(baton))); got != want {
+			t.Errorf("with the baton %q, it is %v", baton, got)
+		}
+	}
+	if h := ReadHeader([]byte(`{"baton":"+@^b/1"}`)); h.Loan != 1 || !h.HasTurn() {
+		t.Errorf("the sign has changed the header to %+v", h)
+	}
+}

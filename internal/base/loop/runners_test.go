@@ -82,3 +82,12 @@ func TestAnIdleLoopIsLeftWithOneRunnerThatHoldsNoThread(*testing.T) {
 		l.mu.Unlock()
 	}
 }
+
+func TestALoopThatExpectsInVainComesToRest(t *testing.T) {
+	for range 100 {
+		ran := make(chan struct{})
+		Go(jobFunc(func() { Expect(); close(ran) }))
+		<-ran
+	}
+	TestAnIdleLoopIsLeftWithOneRunnerThatHoldsNoThread(t)
+}

@@ -12,6 +12,9 @@ import (
 // A transaction goes through the standby in this zone, which borrows the write turn and answers its statements itself (N1).
 // Any worker can pass any request on, so a wrong choice costs only time.
 
+// leastSaving is how much a standby must save on each statement's shortest round trip, for half a dozen to repay what a loan costs.
+const leastSaving = 150 * time.Microsecond
+
 // borrowersWay returns the way to that standby, or nil if the request should go to the writer.
 func (s *Sender) borrowersWay(r *Request, writer *way) *way {
 	if !r.Kind.sql() || r.Upload != nil {
@@ -28,7 +31,7 @@ func (s *Sender) borrowersWay(r *Request, writer *way) *way {
 			continue
 		}
 		near, prompt := s.roundTrip(standby.way, r, now)
-		if prompt && (known && isNearer(near, far) || fault.Near()) && !s.hasFailed(standby.way.worker) {
+		if prompt && (known && far-near > max(near, leastSaving) || fault.Near()) && !s.hasFailed(standby.way.worker) {
 			return standby.way
 		}
 	}

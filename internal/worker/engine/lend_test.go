@@ -14,6 +14,7 @@ import (
 	"pgregory.net/rapid"
 
 	"paddock/api"
+	"paddock/internal/base/level"
 	"paddock/internal/base/loan"
 	"paddock/internal/base/timing"
 	"paddock/internal/worker/engine"
@@ -435,5 +436,25 @@ func TestALateCopyOfARequestCantStandInForOneThatItsBorrowerForgot(t *testing.T)
 			told = "NULL"
 		}
 		tn.stream().want(allNotes, told)
+	})
+}
+
+func TestABatonSaysWhetherOthersWaitForItsTurn(t *testing.T) {
+	own := level.Own
+	defer func() { level.Own = own }()
+	level.Own = level.NewTracker(own.Range)
+	level.Own.Learn(level.Fourth.Stamp())
+	lending(t, notesSchema, func(t *testing.T, tn *tenant, b *borrower) {
+		awaited := func(s *stream) bool { return strings.HasPrefix(*s.baton, "+@^") }
+		first, next := lent(t, tn, b), make(chan *stream)
+		equal(t, awaited(first), false)
+		go func() { next <- lent(t, tn, b) }()
+		synctest.Wait()
+		first.script(`COMMIT`)
+		second := <-next
+		equal(t, awaited(second), true)
+		second.script(`COMMIT`)
+		time.Sleep(time.Second)
+		equal(t, awaited(lent(t, tn, b)), false)
 	})
 }
