@@ -49,7 +49,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [Zones](zones.md) | Standbys stay out of their writer's zone, a third worker relays fences, and a worker's partners tell it that it flaps |
 | [The balancer](balancer.md) | It orders amounts, and each worker picks the tenants |
 | [A writer in its callers' zone](locality.md) | Tenants open in, and move to, the zone that their callers stay in, half-way to where the balancer would object |
-| [Standbys that keep pages](standby-copies.md) | A standby applies its own log lazily while memory is spare. Loans run on that copy, and a takeover adopts it |
+| [Standbys that keep pages](standby-copies.md) | A standby applies its own log lazily. Loans run on that copy, and a takeover adopts it |
 
 ## Requests and clients
 
@@ -106,6 +106,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [Clients that retry](clients-that-retry.md) | A client may declare that it runs transactions again. They are then concurrent only while their tenant is contended |
 | [Lending the write turn](lent-turn.md) | The plan: the standby in the caller's zone runs a transaction, with two trips between zones in place of eight |
 | [Loans](loans.md) | The borrower returns a transcript, which the writer runs again. One tenant commits over twice as much, and a swamped one refuses the excess at once |
+| [Shorter write turns](shorter-turns.md) | Most of a turn was sleeping cores, so a contended one polls. Two crossings and an fsync stay in any order of zones |
 | [ORMs' transactions](transactions.md) | A snapshot is proved once, and concurrent transactions catch up at their commit |
 | [Floats as text](float-digits.md) | Each database keeps its writer's 15 or 17 digits, in a field of its header that every copy carries |
 | [Importing dumps](dumps.md) | The worker loads one into a file, which is then imported as any other |
