@@ -317,7 +317,8 @@ func (c *checkout) remember(answer []byte, shown lease.TXID) {
 	x.engine.forgetLast(s)
 	s.last = exchange{request: sha256.Sum256(x.req.Body), shown: shown}
 	if len(answer) <= maxReplayBytes && !x.meter.flushed {
-		s.last.answer = append(room, answer...)
+		room = append(room, answer...)
+		s.last.answer = room
 	}
 	if c.stores || s.seq == 1 {
 		s.stored.Keep(c.stored)
