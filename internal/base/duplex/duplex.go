@@ -3,9 +3,11 @@
 package duplex
 
 import (
+	"crypto/tls"
 	"io"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"paddock/internal/base/loop"
 	"paddock/internal/base/rawconn"
@@ -77,11 +79,19 @@ func New(stream io.ReadWriteCloser, socket *loop.Socket) *Conn {
 	return c
 }
 
-// Unpace is [rawconn.Unpace] for a connection on the loop.
+// Unpace is [rawconn.Unpace] for the socket beneath the stream, if there is one.
 func (c *Conn) Unpace() {
+	var beneath any = c.stream
+	if secure, is := beneath.(*tls.Conn); is {
+		beneath = secure.NetConn()
+	}
 	if c.socket != nil {
-		raw, _ := c.socket.SyscallConn() // it never fails
-		_ = rawconn.Unpace(raw)          // it fails only if the connection has closed, or isn't TCP
+		beneath = c.socket
+	}
+	if socket, is := beneath.(syscall.Conn); is {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = rawconn.Unpace(raw) // it fails only if the connection has closed, or isn't TCP
+		}
 	}
 }
 

@@ -3,6 +3,7 @@
 package mux
 
 import (
+	"crypto/tls"
 	"net"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 
 	"paddock/internal/base/duplex"
 	"paddock/internal/base/loop"
+	"paddock/internal/base/rawconn"
 )
 
 func TestBothEndsOfASharedConnectionUseRenoWhateverTheMachinesDefault(t *testing.T) {
@@ -38,6 +40,30 @@ func TestBothEndsOfASharedConnectionUseRenoWhateverTheMachinesDefault(t *testing
 		_ = raw.Control(func(fd uintptr) { got, err = unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION) })
 		if got != "reno" {
 			t.Errorf("the %s uses %q (%v)", end, got, err)
+		}
+	}
+}
+
+func TestAConnectionThatGoroutinesDriveUsesRenoToo(t *testing.T) {
+	t.Parallel()
+	worker, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer worker.Close()
+	for _, wrap := range []func(net.Conn) net.Conn{rawconn.Wrap, func(c net.Conn) net.Conn { return tls.Client(rawconn.Wrap(c), new(tls.Config)) }} {
+		socket, err := net.Dial("tcp", worker.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer socket.Close()
+		conn := duplex.New(wrap(socket), nil)
+		conn.Unpace()
+		raw, _ := socket.(*net.TCPConn).SyscallConn()
+		var got string
+		_ = raw.Control(func(fd uintptr) { got, err = unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION) })
+		if got != "reno" {
+			t.Errorf("it uses %q (%v)", got, err)
 		}
 	}
 }

@@ -40,6 +40,9 @@ type conn struct {
 	in, out *half
 }
 
+// SyscallConn implements [syscall.Conn].
+func (c *conn) SyscallConn() (syscall.RawConn, error) { return c.raw, nil }
+
 func (c *conn) Read(b []byte) (int, error) {
 	if len(b) == 0 {
 		return 0, nil
