@@ -13,6 +13,7 @@ import (
 	"paddock/api"
 	"paddock/internal/deploy/devcluster"
 	"paddock/internal/deploy/devcluster/devtest"
+	"paddock/internal/storage/s3"
 	"paddock/internal/storage/s3/s3test"
 )
 
@@ -125,4 +126,88 @@ func TestOnS3AllWorkersExpireHistoryAndKeepTagsAndHoldsThoughSomeAreKilled(t *te
 		s.sqlAt(s.AdminToken, name, sumOfLines).gives("321")
 	}
 	s.sqlAt(s.AdminToken, "t0@txid-2", sumOfLines).gives("1")
+}
+
+func TestOnS3ALeaseOfTheEarlierReleaseIsFoundBeforeAndAfterTheUpgrade(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s := startSite(t, devcluster.Config{
+		Binary: *earlierProgram, Storage: s3test.Location(s3test.Start(t), "books"), Coordinators: 1,
+		Prepare: func(n *devcluster.Node) {
+			n.Env = append(append(n.Env, s3test.Env...), "PADDOCK_POSE_AS="+poseAsEarlier())
+		},
+	})
+	roll := func(program, pose string) {
+		for _, n := range s.Nodes {
+			s.install(program, n)
+			s.restartAs(pose, n)
+			s.must(s.WaitReady(t.Context()))
+			s.awaitStatus(true, "")
+		}
+	}
+	place := t.TempDir()
+	s.create("open", "")
+	roll("", "0")
+	s.admin("GET /v1/backup/changes?place=1&snapshot=", "").refused(api.Conflict)
+	s.terminal().Prints("has 1 tenants", "backup run", place)
+	roll(*earlierProgram, poseAsEarlier())
+	s.sql(s.create("later", ""), "CREATE TABLE t(x)").gives("")
+
+	s.install("", s.Nodes...)
+	s.restartAs("0", s.Role(api.RoleCoordinator)...)
+	for _, n := range s.Role(api.RoleWorker) {
+		n.Env = append(n.Env, "PADDOCK_POSE_AS=0")
+	}
+	s.unmountWorkers()
+	s.awaitStatus(false, "storage their heads: later.")
+	s.finishUpgrade()
+	s.soon("the lists are complete", func() bool {
+		changes := s.changesSince("first", "first")
+		if changes.Complete && !slices.Contains(changes.Tenants, "later") {
+			t.Fatalf("the changes are %+v", changes)
+		}
+		return changes.Complete
+	})
+	s.unmountWorkers()
+	s.awaitStatus(false, "storage their heads: later.")
+}
+
+func TestOnS3NoCursorOutlastsAnOldCopyOfTheBucket(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	location := s3test.Location(s3test.Start(t), "books")
+	s := startSite(t, devcluster.Config{Storage: location, Coordinators: 1, Prepare: func(n *devcluster.Node) { n.Env = append(n.Env, s3test.Env...) }})
+	bucket, err := s3.OpenBucket(t.Context(), location)
+	s.must(err)
+	eachObject := func(do func(key string) error) {
+		for _, folder := range []string{"heads", "leases", "files", "due"} {
+			s.must(bucket.List(t.Context(), folder, func(key string, _ s3.Tier) error { return do(key) }))
+		}
+	}
+	s.create("acme", "")
+	s.soon("the lists are complete", func() bool { return s.changesSince("first", "first").Complete })
+	s.Kill()
+	copied := map[string][]byte{}
+	eachObject(func(key string) (err error) {
+		copied[key], err = bucket.Get(t.Context(), key)
+		return err
+	})
+	s.must(s.Restart(t.Context()))
+	s.create("later", "")
+	if changes := s.changesSince("first", "second"); !changes.Complete || !slices.Contains(changes.Tenants, "later") {
+		t.Fatalf("after a power cut the changes are %+v", changes)
+	}
+
+	s.Kill()
+	eachObject(func(key string) error { return bucket.Delete(t.Context(), key) })
+	for key, data := range copied {
+		s.must(bucket.Put(t.Context(), key, data))
+	}
+	for _, w := range s.Role(api.RoleWorker) {
+		s.must(w.Wipe())
+	}
+	s.must(s.Restart(t.Context()))
+	if changes := s.changesSince("second", "third"); changes.Complete {
+		t.Errorf("the changes are %+v", changes)
+	}
 }
