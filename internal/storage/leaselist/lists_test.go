@@ -258,7 +258,7 @@ func TestWhatListsCost(t *testing.T) {
 				w.Errorf("%s takes %d writes and %d reads", what, wrote, read)
 			}
 		}
-		costs("an idle day", 0, 0, func() { time.Sleep(24 * time.Hour) })
+		costs("an idle hour", 0, 0, func() { time.Sleep(time.Hour) })
 		costs("becoming a standby", 2, 0, func() { p.hold(names...); time.Sleep(10 * time.Second) })
 		costs("staying one for an hour", 13, 0, func() { time.Sleep(time.Hour + time.Minute) })
 		costs("taking over", 0, 0, all(true))

@@ -48,7 +48,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 	}
 	t.Cleanup(func() {
 		w.tasks.Wait()
-		time.Sleep(time.Minute) // for the writes of lanes
+		time.Sleep(time.Hour) // for the calls that are late
 	})
 	return w
 }
@@ -126,12 +126,12 @@ func (p *process) call(ctx context.Context, apply func()) error {
 		return errFault
 	}
 	arrived := make(chan struct{})
-	w.tasks.Go(func() {
+	go func() {
 		defer close(arrived)
 		if time.Sleep(there); !fails || applies {
 			w.with(apply)
 		}
-	})
+	}()
 	if fails {
 		time.Sleep(back)
 		return errFault

@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"paddock/internal/base/lease"
-	"paddock/internal/base/pace"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
 	"paddock/internal/worker/chore"
@@ -145,7 +144,7 @@ func historyIsOver(name string, head lease.Head) bool {
 // It comes after the sweep, so that full storage or a damaged page never keeps the rest from expiring.
 // The head that it returns is the last that it settled, with the next sweep time.
 func (j *Janitor) compact(ctx context.Context, name string, head lease.Head) (lease.Head, error) {
-	compacting, cancel := context.WithTimeout(pace.WithRank(ctx, pace.Background), tidyTimeout/2)
+	compacting, cancel := context.WithTimeout(ctx, tidyTimeout/2)
 	defer cancel()
 	content, err := replay.Compact(compacting, j.Cache, name, head)
 	if errors.Is(err, storage.ErrStale) || ctx.Err() != nil {

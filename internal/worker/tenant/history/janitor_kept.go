@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
-	"paddock/internal/base/pace"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagefile"
@@ -70,7 +69,7 @@ func (j *Janitor) tenantOf(name string, head lease.Head) (t tags.Tenant, ok bool
 
 // applyTags returns a head with a new table, which has yet to be published.
 func (j *Janitor) applyTags(ctx context.Context, name string, head lease.Head, onlyBinding bool) (_ lease.Head, out Outcome, err error) {
-	ctx, cancel := context.WithTimeout(pace.WithRank(ctx, pace.Background), sealTimeout)
+	ctx, cancel := context.WithTimeout(ctx, sealTimeout)
 	defer cancel()
 	c := Change{OnlyBinding: onlyBinding, Lease: func() lease.Number { return head.Lease }}
 	if c.AsOf, c.Record, err = j.confirmed(ctx); err != nil {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/pace"
 	"paddock/internal/base/wire"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
@@ -142,7 +143,7 @@ func (j *Janitor) list(ctx context.Context, s stretch) (storage.Page, error) {
 
 // check is one piece of a plan, on any worker. It goes by a record at least as late as the plan's.
 func (j *Janitor) check(ctx context.Context, piece []byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, tidyTimeout)
+	ctx, cancel := context.WithTimeout(pace.WithRank(ctx, pace.Background), tidyTimeout)
 	defer cancel()
 	r := wire.NewReader(piece)
 	version, name := r.Uint(), r.Text()

@@ -189,7 +189,7 @@ func (j *Janitor) visit(ctx context.Context, piece []byte) (tidied []byte, _ err
 	if err := r.Close(); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, tidyTimeout)
+	ctx, cancel := context.WithTimeout(pace.WithRank(ctx, pace.Background), tidyTimeout)
 	defer cancel()
 	switch err := j.tidy(ctx, due.Name); {
 	case err == nil:
