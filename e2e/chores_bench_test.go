@@ -25,9 +25,10 @@ import (
 )
 
 var (
-	choreTenants = flag.Int("tenants", 2000, "how many tenants the chores are measured with")
-	choreWorkers = flag.Int("workers", 6, "and how many workers")
-	choreSteps   = flag.String("chores", "idle,wakes,restart,backup,seal,expiry", "which are measured")
+	choreTenants   = flag.Int("tenants", 2000, "how many tenants the chores are measured with")
+	choreWorkers   = flag.Int("workers", 6, "and how many workers")
+	choresOnStores = flag.Bool("on-stores", false, "keep only the backup in S3")
+	choreSteps     = flag.String("chores", "idle,wakes,restart,backup,full,seal,expiry", "which are measured")
 )
 
 // A bucketRig is a cluster on S3, behind a relay that counts requests, and can add Amazon's delays.
@@ -51,8 +52,12 @@ func BenchmarkChoresOnS3(b *testing.B) {
 		r.binary = devtest.Binary(b)
 	}
 	r.endpoint = s3test.Proxy(b, s3test.Start(b), r.relay)
+	location := s3test.Location(r.endpoint, "books")
+	if *choresOnStores {
+		location = ""
+	}
 	r.Cluster = devtest.Start(b, devcluster.Config{
-		Binary: r.binary, Storage: s3test.Location(r.endpoint, "books"), Coordinators: 1, Workers: *choreWorkers, IdleAfter: time.Hour,
+		Binary: r.binary, Storage: location, Coordinators: 1, Workers: *choreWorkers, IdleAfter: time.Hour,
 		WorkerArgs: []string{"--balance=false", "--memory=1GiB"}, Prepare: func(n *devcluster.Node) { n.Env = append(n.Env, s3test.Env...) },
 	})
 	var err error
@@ -198,11 +203,14 @@ func (r *bucketRig) backup() {
 	place := s3test.Location(r.endpoint, "backup")
 	r.settle()
 	r.command("backup", "run", place)
+	time.Sleep(30 * time.Second) // stores give the changes of some seconds more than they are asked for
+	r.command("backup", "run", place)
 	for range 2 {
 		r.each(100, func(name string) error { return errors.Join(r.commit(name), r.sleep(name)) })
 		r.measure("a backup with 100 changed", func() string { return r.command("backup", "run", place) })
 	}
-	if *bucketBinary == "" {
+	r.command("backup", "check", place)
+	if slices.Contains(strings.Split(*choreSteps, ","), "full") {
 		r.measure("a full pass", func() string { return r.command("backup", "run", place, "--full") })
 	}
 }
