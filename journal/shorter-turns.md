@@ -67,6 +67,9 @@ Copies were built and dropped by how full the page cache was, and a cache that w
 Copies now have [a share of their own](../docs/internals/fine-rules/tenants.md#standbys-copies), a guess needs a tenant that commits, and a drop holds building back for a minute.
 The price is that a quiet tenant is taken over cold again, which [took about a quarter longer](standby-copies.md#failing-over) in a stampede. Fetching only the pages that are read would save little, since a file of up to 1 MB is fetched whole at its first miss.
 
+A file was read from the store that its tenant's name hashes to, which is in another zone two times in three. Reads that no client waits for now go to a store in the reader's zone.
+Just after 400 tenants had woken, that took the bytes between zones from 60,100 a commit to 21,800, in one run each. It costs that store a read of its disk, since only the other has the file cached.
+
 ## Wrong guesses
 
 - **That the trips within a zone were mostly our code.** Seven tenths of each was the waking of cores.

@@ -82,6 +82,19 @@ func (s *stores) order(group []string, name string) []string {
 	return order
 }
 
+// nearFirst puts a store of this zone first, if it is well. It may have to read its disk, so this is for files that no client waits
+// for, such as those of standbys' copies. They would otherwise be most of the bytes between zones after many wakes.
+func (s *stores) nearFirst(order []string) {
+	near := func(store string) bool {
+		return s.peers.Health().InZone(store) && s.fitness(store, order) == health.Well
+	}
+	if i := slices.IndexFunc(order, near); i > 0 {
+		store := order[i]
+		copy(order[1:], order[:i])
+		order[0] = store
+	}
+}
+
 // race tries a call once at each store of a group, as far as needed, and returns the first final
 // answer. It goes on to the next store as soon as one fails, and also if one is silent or slow.
 func (s *stores) race(ctx context.Context, group []string, q *request) ([]byte, error) {
@@ -92,6 +105,9 @@ func (s *stores) race(ctx context.Context, group []string, q *request) ([]byte, 
 func (s *stores) raceAfter(ctx context.Context, group []string, q *request, patience time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	r := &race{stores: s, ctx: ctx, q: q, patience: patience, order: s.order(group, q.name), replies: make(chan reply, len(group))}
+	if q.op == opRead && pace.RankOf(ctx) == pace.Background {
+		s.nearFirst(r.order)
+	}
 	if q.via != nil {
 		if i := slices.Index(r.order, *q.via); i > 0 {
 			r.order = slices.Insert(slices.Delete(r.order, i, i+1), 0, *q.via)

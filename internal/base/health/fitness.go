@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"paddock/internal/base/timing"
+
+	"paddock/internal/base/placement"
 )
 
 // failedFor is how long a failed call counts against a node.
@@ -70,4 +72,9 @@ func (p *peer) wait(now time.Duration) time.Duration {
 		return 0
 	}
 	return p.link + p.told.Wait[CPU] + p.told.Wait[Disk]
+}
+
+// InZone says whether a node is known to be in this one's zone.
+func (t *Table) InZone(node string) bool {
+	return placement.Nearness(t.domainOf(t.self), t.domainOf(node)) > 0
 }
