@@ -94,3 +94,34 @@ Faster SQLite code gives little, because a posting mostly waits for memory:
 
 Huge pages for the arena gave 2% (48.3 and 47.1 against 47.6 and 46.1), and were left out again. Not writing page 1's counter is now one hook away. We left it, since
 that counter is what would catch a connection whose cache is of the wrong version. A flat page table and a pool without a lock might give 5% each.
+
+## On the application's traffic, with loans
+
+The aim was to bring a request from 266 µs, over the whole system, to about 160. **It is missed: a request takes about the same as before.**
+
+We profiled all three workers at 1,700 commits a second, with `bench app --tenants 1000 --large-mb 3 --cores 8 --zones 1ms`. A request took 256 µs: 66 in the proxies, and 186 in the workers, of which the engine and the pages had half.
+
+| Where, in µs a request | | Its floor, and why |
+|---|---|---|
+| The proxies | 66 | Not the engine's |
+| The workers' system calls | 42 | Likewise |
+| The rest of the workers: tokens, admission, routing, the log and the scheduler | 52 | Likewise |
+| Requests that the writer runs for their clients | 62 | About 30, which `BenchmarkEngine` takes on one warm core. Plain SQLite takes 23 |
+| Lent transactions, which run at the borrower and again at the writer | 21 | About 10, likewise |
+| Commits' records, and standbys' copies | 9 | About 4 (estimated) |
+
+So an engine that never waited for memory would give 208 µs, and one that took no time at all, 164. The goal needs the proxy to go as well.
+The same code takes twice as long in a worker as in the benchmark. We take that for cold caches, since six processes share the cores and most requests begin with a wake-up, but the machine has no counters to show it.
+The profile is flat. SQLite's machine has 5% of the engine's samples, copying pages 4%, finding statements 3%, and no other function 2%. Compiling has under 1%.
+
+Two builds of `BenchmarkEngine` that run at the same time on one core get the same noise. With no real difference, their figures for the mix agreed within 0.6%.
+
+| Tried | Gains by itself | Outcome |
+|---|---|---|
+| A stream keeps its stored SQL and its answer's room from one request to the next, and loans and replays size or reuse their buffers | 2, 3 and 5% of the mix in the engine. That benchmark has no loans | Kept |
+| A held transaction's baton doesn't carry its stored SQL | 3, 2 and 5% | Not kept. A stream would lose those texts with its transaction, where the manual says that they last |
+| The page cache's blocks are kept for reuse, and emptying it skips its empty buckets | −0.3, −0.6 and −0.3% | Not kept. Both together had 6% on a few large tenants, but only 2% on the mix |
+| Profile-guided optimisation, from that profile | 1.5% of the workers' CPU, and −1% of the proxies', in one run side by side | Not kept. It adds over 8 minutes of CPU to a build |
+| The program's code in huge pages | 2% of the workers' CPU, in one overloaded run side by side | Nothing to do: the kernel already mapped what `go build` wrote that way |
+
+A wrong guess was that the engine had never been cut. It has been, in [several](statements.md) [rounds](request-path.md), and each idea that is left is worth about 1% of a request.

@@ -33,6 +33,21 @@ The budget's shares added up to 100%, with nothing for the program or for connec
 a bound: on starved cores, a worker with a budget of 2 GiB had about 800 requests running at once and reached 2.5 GB. A cap
 on them would let tenants that wait for storage lock out the others, so it was left.
 
+## The indexes of pages
+
+With a steady number of open tenants, the workers' memory was still rising after a quarter of an hour. We sent `bench app --tenants 1000 --large-mb 3 mix@300`, and took a worker's heap profile every two minutes.
+Nearly all of the growth was one allocation: the cache of the nodes that index stored pages. A writer removes those that its checkpoint replaces. But a standby's copy reads each new checkpoint's and removed none, nor did a tenant that went to sleep.
+So the cache grew to its limit of about 100 MB, which the collector's room for garbage triples. It now ages with the pages. One run each, on a busy machine:
+
+| Minute | 0 | 5 | 10 | 14 | 18 | 22 |
+|---|---|---|---|---|---|---|
+| Three workers' memory before, MB | 2,183 | 2,479 | 2,717 | 3,146 | | |
+| With ageing | 1,965 | 2,305 | 2,572 | 2,586 | 2,659 | 2,713 |
+| One worker's target for its heap, before | 324 | 408 | 447 | 574 | | |
+| With ageing | 306 | 348 | 423 | 372 | 407 | 427 |
+
+What still grows after ten minutes, about 12 MB a minute in all, is of the order of the new rows in their two copies. With tenants that sleep and wake, the disk cache's own index also grows, by about 200 bytes for each 32 KB, until its second tidying at 20 minutes. We didn't run that case with the ageing.
+
 ## Files
 
 A quiet tenant's checkpoint, after 315 postings, is about 240 KB: a span of log, the same 50 or so index pages as last time,
