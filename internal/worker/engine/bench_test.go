@@ -299,3 +299,25 @@ func BenchmarkReport(b *testing.B) {
 			FROM (SELECT account_id, amount FROM lines ORDER BY id DESC LIMIT 86400) GROUP BY account_id)`, "0")
 	}
 }
+
+// BenchmarkRights measures a posting with a full token, and with one that names thirty tables.
+func BenchmarkRights(b *testing.B) {
+	tenants := benchTenants(b, 100, ledger.EntriesIn(1e6), "", none)
+	texts := tenants[0].stream().run(`SELECT group_concat(name || ':read,insert,update', ' ') FROM sqlite_schema WHERE type = 'table'`).String()
+	for i := strings.Count(texts, ":"); i < 30; i++ {
+		texts += fmt.Sprintf(" a_table_%d:read", i)
+	}
+	bodies := postings(tenants[0].stream(), 256)
+	for _, name := range []string{"full", "narrow"} {
+		b.Run(name, func(b *testing.B) {
+			var client benchClient
+			if name == "narrow" {
+				client.req.Rights = allow(b, texts)
+			}
+			defer reportCPU(b)()
+			for b.Loop() {
+				client.send(b, &tenants[rand.IntN(len(tenants))], bodies[rand.IntN(len(bodies))])
+			}
+		})
+	}
+}
