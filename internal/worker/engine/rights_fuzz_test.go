@@ -102,6 +102,14 @@ func checkChange(before, after string, allowed rights.Actions) error {
 	return nil
 }
 
+// A oneCase cleans up after each case, so that a long run has no more files open than a short one.
+type oneCase struct {
+	testing.TB
+	rt *rapid.T
+}
+
+func (c oneCase) Cleanup(f func()) { c.rt.Cleanup(f) }
+
 // Two tenants differ only in what the token may not read, so it must get the same from both. What it is allowed must be
 // just what plain SQLite gives and does, and what it is refused must do nothing.
 func TestRandomStatementsShowAndChangeNothingForbidden(t *testing.T) {
@@ -117,8 +125,9 @@ func TestRandomStatementsShowAndChangeNothingForbidden(t *testing.T) {
 			}
 		}
 		allowed := allow(rt, strings.Join(texts, " "))
-		one, twin, warm := newTenant(t, e, fuzzedSchema(allowed, "a")), newTenant(t, e, fuzzedSchema(allowed, "z")), newTenant(t, e, fuzzedSchema(allowed, "a"))
-		plain := enginetest.NewPlain(t)
+		each := oneCase{t, rt}
+		one, twin, warm := newTenant(each, e, fuzzedSchema(allowed, "a")), newTenant(each, e, fuzzedSchema(allowed, "z")), newTenant(each, e, fuzzedSchema(allowed, "a"))
+		plain := enginetest.NewPlain(each)
 		plain.Exec(fuzzedSchema(allowed, "a"))
 		for i := range 20 {
 			sql := drawFuzzed(rt)
