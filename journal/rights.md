@@ -19,7 +19,8 @@ SQLite may compile a statement again inside a step, so a need is also checked at
 Its `READ` misses the columns of `NATURAL` and `USING`, so a join could test guesses at a salary. It says nothing of the rows that `REPLACE` deletes. It names the trigger or view that a part
 belongs to, but a `WITH` clause of the same name gives the same answer. So `sqlite/core/uses.go` listens where the compiler holds the table itself, and sends what it hears through the authorizer.
 
-SQLite's own flag for "this may replace a row" is not enough either. In a table `WITHOUT ROWID` with no other index it writes over the row, and looks for no conflict.
+A wrong guess: that SQLite's own flag for "this may replace a row" misses a table `WITHOUT ROWID` with no other index. That holds only for builds without the pre-update hook, and ours has it.
+Taking the special case out failed no test, so it went. The tests keep such tables, in case the build changes.
 
 ## Whose rights
 

@@ -103,8 +103,6 @@ const (
 	indexRowSize       = 48
 	indexKeyColumns    = 50
 	indexColumns       = 52
-	indexOnConflict    = 54
-	replaces           = 5 // a value of that: OE_Replace
 	indexFlags         = 55
 	indexHasStat1      = 0x80 // one of those
 	indexSampleCount   = 60

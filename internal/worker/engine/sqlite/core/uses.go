@@ -50,6 +50,7 @@ func (m *machine) authorizeColumn(parse, expr, schema, sources int32) {
 
 // compileTrigger also compiles the ON DELETE and ON UPDATE of foreign keys.
 func (m *machine) compileTrigger(parse, trigger, table, onConflict int32) int32 {
+	const replaces = 5 // OE_Replace
 	outer := m.owner
 	m.owner = ownership{outer.depth + 1, onConflict == replaces && (outer.depth == 0 || outer.replacing)}
 	program := m._getRowTrigger(parse, trigger, table, onConflict)
@@ -63,16 +64,12 @@ func (m *machine) checkKeys(parse, table, oldRow, newRow, changed, changesRowID 
 	m.owner.depth--
 }
 
-// checkConstraints compiles those of a new or changed row.
+// checkConstraints compiles those of a new or changed row. A build without the pre-update hook would write over some rows
+// of a table WITHOUT ROWID, and not say so.
 func (m *machine) checkConstraints(parse, table, entries, rows, indexes, newRow, oldRow, changesKey, onConflict, ignore, mayReplace, changed, upsert int32) {
-	const asDeclared = 11 // OE_Default
 	m.set32(mayReplace, 0)
 	m._sqlite3GenerateConstraintChecks(parse, table, entries, rows, indexes, newRow, oldRow, changesKey, onConflict, ignore, mayReplace, changed, upsert)
-	// SQLite looks for no conflict where it can simply write over the row: in a table WITHOUT ROWID that has no other index.
-	key := m.get32(table + tableIndexes)
-	overwrites := m.get32(table+tableFlags)&withoutRowID != 0 && key != 0 &&
-		(onConflict == replaces || onConflict == asDeclared && m.memory[uint32(key+indexOnConflict)] == replaces)
-	if overwrites || m.get32(mayReplace) != 0 {
+	if m.get32(mayReplace) != 0 {
 		m.askUse(parse, Replace, table)
 	}
 }

@@ -46,7 +46,6 @@ var witnesses = []witness{
 	{"_sqlite3InitCallback", "_sqlite3GetUInt32(_, _); if _ != 0 { _ := load32(_); _ := load32(v0+$initMaxPage)"},
 
 	// Table, Index, IndexSample and FKey
-	{"_sqlite3GenerateConstraintChecks", "_ = $index+$indexNext; _ := mem[$index+$indexOnConflict]; if _ != $replaces"},
 	{"_sqlite3OpenTable", "mem[_+$tableFlags]; if _&$withoutRowID == 0 { _ := load32(_+$tableRoot) ... load32(_+$indexRoot); _ = _sqlite3VdbeAddOp3"},
 	{"_sqlite3StartTable", "store32($table, _); store16($table+$tableRows, uint16($defaultRows))"},
 	{"_sqlite3LocateTable", "mem[$table+$tableKind] = byte($virtualTable) ... store32($table+28, _|$eponymous)"},
