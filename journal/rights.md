@@ -54,6 +54,20 @@ A token whose key is unknown gets 503 if its issuer can't be asked, and 401 only
 
 An issuer's token has no epoch. But epochs are already drawn from the time, so its `iat` is compared with them.
 
+## The cost
+
+`paddock bench app --workers 3 --tenants 100 posting@12000`, with its tokens changed for the trial, ran in turn on 12 cores of a machine whose other cores and disk were busy. The figures are µs of CPU for a request, proxies included.
+
+| Token | With a full token | With this one | Means |
+|---|---|---|---|
+| A subject and 3 rights | 433, 445, 428, 445 | 431, 424, 451, 436 | -0.5% |
+| A subject and 30 rights | 450, 460, 460, 443 | 470, 470, 474, 452 | +2.9% |
+
+The first difference is within the noise. The second is over the 2% that was the aim. Little of it is the check: in a profile of `BenchmarkRights`, that takes about 2% of the engine's 40 µs.
+The likely cause, which was not isolated, is the token's own length, since each request carries it through a proxy to a worker.
+Three earlier pairs with 30 rights ran flat out, always with the full token first, and gave +2%, +11% and +13%. The full token's own runs differed by 15% there.
+
 ## Tests
 
 `TestRandomStatementsShowAndChangeNothingForbidden` runs random statements under random rights on two tenants that differ only in what may not be read, and on plain SQLite.
+A run of 100,000 statements, of which 55,720 were refused, found nothing. Its tables have no triggers, foreign keys or virtual tables, which `TestAStatementNeedsJustItsRights` covers case by case.
