@@ -65,3 +65,20 @@ What has changed is that a client can now choose the fourth way, and [wait longe
 
 An independent reviewer (a model) agreed that it is a limit, and its case stays. But a patience helps only by being longer than that of the others. If all 200 have 15 s, as with one token for the whole application, the live one in their midst still gets 429.
 With five minutes each, it began after 48 s. That review also found [a bug beside it](patient-abandoned-transactions-swamp-tenant.md).
+
+## The proof, in short
+
+One more developer (a model) was asked to fix it or to show that nobody can. Take three promises that users rely on:
+
+1. A `BEGIN IMMEDIATE` that has been answered keeps other writers out until its transaction ends.
+2. No transaction is rolled back for a silence of under 250 ms, which one round trip to a distant client may take.
+3. A request is answered within 9 s.
+
+Let 37 clients send the same `BEGIN IMMEDIATE` at once, and let each that is answered fall silent. By 1 the answers come one at a time, and by 2 they are 250 ms apart, so by 3 at most 36 get the lock.
+Now run it again with the 37th client alive. It was never answered, so it has sent nothing else, and the server sees the same bytes at the same times. It therefore refuses a live client.
+With N clients, a random order only makes that happen in all but 36 runs of N. So a fix must give up one of the three, and the two that were built gave up the first and the second.
+
+[Loans](../loans.md) have since brought transcripts, with which a silent transaction could be undone, and run again when its client returns. That gives up the first promise too.
+Whenever another has changed what it read meanwhile, it is lost half-way, where today it waits or is refused before anything has run.
+
+What could be mended was one source of abandoned transactions: [late copies of a `BEGIN`](late-begin-holds-the-turn.md).

@@ -1,25 +1,17 @@
-# Long after a partition has healed, tenants' writes stop for 5 s
+# A late copy of a `BEGIN` held the write turn for 5 s
 
 Status: fixed
-Area: clients
+Area: transactions
 Severity: outage
 
-A developer (a model) saw it on [a real fleet](../grown-fleet.md#a-silent-zone), 15 s after a silent zone had returned. Tenants on many workers waited 5.03 s for their write turn.
+A developer (a model) found it in `paddock bench sick --fault cap`. The pulls were over 4.5 s after the fault began, and yet a few commits waited 4.3 to 4.9 s more.
 
-We first blamed the moves back into that zone. But the waits had all begun within 0.6 s of each other, 54 s after the cut. That is when TCP sends a lost packet for the eighth time.
+**Cause.** A proxy left the capped worker, and sent its `BEGIN` again to the new writer. That transaction ran and committed. The capped worker then passed the first copy on. A `BEGIN` has no receipt, so the copy
+began another transaction, whose baton reached nobody. It kept the turn for the 5 s that any silent transaction may. We reasoned that from the waits and the code, and reproduced it in the engine's test.
 
-A proxy had given up on the silent workers, closed their connections, and sent its requests elsewhere. But a closed socket keeps what it hasn't delivered, and the kernel goes on trying. Those requests arrived at last, and were forwarded to the new writers.
-A write among them is known by its key. A `BEGIN IMMEDIATE` leaves no receipt, so it ran again, and held the turn for a client that had long since finished.
+**Fix.** A writer remembers the keys whose streams have had a second request. A stream that such a key opens again may be silent for only 250 ms until its own second request, if others wait.
+It isn't refused, since a client may really be running its transaction again under the same key.
 
-On one machine, with one writer cut off for 15 s, a transaction waited 5.00 s at 26.8 s, which is the seventh try.
+**What is left.** A copy that arrives after another change of writer is an abandoned transaction like any other.
 
-The proxy and the Go client now discard what is undelivered when they close a connection, and the same trial had no such wait. `TestAClosedConnectionDeliversNothingMore` covers it. Connections between nodes already broke after 3 s.
-A stock client that goes straight to a worker can still send a late `BEGIN`, and the limit on idle transactions ends that.
-
-## The second reading
-
-An independent tester (a model) found nothing that the reset loses. The proxy and the Go client wait for the answer to whatever they mean to deliver, a stream's close included.
-A `ROLLBACK` freed the turn at once when its client hung up straight after sending it, and when the proxy was stopped then. An upload of 30 MB arrived whole, the tests of TLS and of restarting a proxy passed, and no worker logged a reset.
-
-The reset doesn't take back what a *paused* worker's kernel has already received. But such a worker asks whether the client has hung up before it forwards a request, and before it keeps a new stream.
-In two trials, 31 tenants began a transaction while their writer was paused. None waited for its turn after that worker woke.
+**Test.** `TestALateCopyOfABeginHoldsNobodyUpForLong`.
