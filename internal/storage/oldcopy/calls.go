@@ -48,10 +48,10 @@ type guarded struct {
 	held  bool // the storage is [holdable]
 }
 
-// Read, where that takes another call, proves only that a head is missing. One that is there is a mere hint (S3).
+// Read, where that takes another call, proves only that a head is missing. One that is there is a mere hint (S3), unless a failover will replace it.
 func (s *guarded) Read(ctx context.Context, name string, opts ...storage.ReadOption) (storage.State, error) {
 	state, err := s.Storage.Read(ctx, name, opts...)
-	if err == nil && !s.held && !state.Head.Exists() {
+	if err == nil && !s.held && (!state.Head.Exists() || !state.Head.Cold() && slices.Contains(opts, storage.AsClaim)) {
 		err = s.guard.recheck(ctx, s.guard.prove(ctx, name))
 	}
 	return state, err

@@ -43,7 +43,7 @@ func connect(ctx context.Context, location string, options ...func(*config.LoadO
 	if key := u.Query().Get("kms-key"); key != "" {
 		s.encryptionKey = &key
 	}
-	s.headWrites = newHeadGate()
+	s.headReads, s.headWrites = newHeadGate(), newHeadGate()
 	s.heads, _ = lru.New[string, object](cachedHeads) // fails only for a size below 1
 	s.http = &http.Client{Transport: cfg.HTTPClient.(*awshttp.BuildableClient).GetTransport(), CheckRedirect: keepMethod}
 	s.client = s3.NewFromConfig(cfg, func(o *s3.Options) {

@@ -66,8 +66,12 @@ func (s *Storage) load(ctx context.Context, name string) (object, error) {
 	return o, nil
 }
 
-func (s *Storage) fetch(ctx context.Context, name string) (object, error) {
-	return hedged(ctx, &s.reads, func(ctx context.Context) (object, error) { return s.fetchOnce(ctx, name) })
+func (s *Storage) fetch(ctx context.Context, name string) (o object, err error) {
+	err = inTurn(ctx, s.headReads, name, false, func(ctx context.Context) (err error) {
+		o, err = hedged(ctx, &s.reads, func(ctx context.Context) (object, error) { return s.fetchOnce(ctx, name) })
+		return err
+	})
+	return o, err
 }
 
 func (s *Storage) fetchOnce(ctx context.Context, name string) (object, error) {
@@ -147,7 +151,7 @@ func (s *Storage) replace(ctx context.Context, name string, old, next object) (e
 	if old.etag == "" {
 		err = write(ctx)
 	} else {
-		err = s.inTurn(ctx, next.Promised == old.Promised, write)
+		err = inTurn(ctx, s.headWrites, name, next.Promised == old.Promised, write)
 	}
 	return etag, err
 }

@@ -54,8 +54,8 @@ type Storage struct {
 	encryption    types.ServerSideEncryption // that each upload asks for, if any
 	encryptionKey *string
 
-	reads, writes hedge
-	headWrites    *pace.Gate
+	reads, writes         hedge
+	headReads, headWrites *pace.Gate
 
 	// heads saves the read before a conditional write. An entry that is out of date only costs a try.
 	heads *lru.Cache[string, object]

@@ -82,7 +82,7 @@ func callStorage[T any](r *Replicator, tenant string, rank pace.Rank, call func(
 
 func (h heads) Read(tenant string, done func(storage.State, error)) {
 	callStorage(h.Replicator, tenant, pace.Wake, func(ctx context.Context) (storage.State, error) {
-		return h.cfg.Storage.Read(ctx, tenant, storage.Deferrable)
+		return h.cfg.Storage.Read(ctx, tenant, storage.Deferrable, storage.AsClaim)
 	}, done)
 }
 
