@@ -9,17 +9,17 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, not fixed |
 |---|---|---|---|---|---|---|---|
 | [sql](#sql) | 36 | 46 | 0 | 19 | 29 | 9 | 5 |
-| [transactions](#transactions) | 20 | 31 | 0 | 7 | 18 | 0 | 2 |
+| [transactions](#transactions) | 20 | 31 | 0 | 8 | 18 | 0 | 2 |
 | [migrations](#migrations) | 74 | 23 | 0 | 19 | 10 | 7 | 1 |
 | [imports](#imports) | 8 | 15 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 15 | 19 | 14 | 0 | 6 | 7 | 1 |
 | [backups](#backups) | 45 | 33 | 2 | 22 | 14 | 10 | 0 |
 | [replication](#replication) | 15 | 3 | 1 | 21 | 3 | 5 | 2 |
 | [storage](#storage) | 24 | 4 | 7 | 39 | 5 | 11 | 2 |
-| [cluster](#cluster) | 6 | 4 | 0 | 30 | 1 | 4 | 2 |
+| [cluster](#cluster) | 6 | 4 | 0 | 30 | 1 | 4 | 1 |
 | [access](#access) | 0 | 2 | 37 | 5 | 3 | 7 | 1 |
-| [overload](#overload) | 0 | 0 | 0 | 34 | 11 | 7 | 3 |
-| [clients](#clients) | 46 | 31 | 2 | 28 | 34 | 16 | 24 |
+| [overload](#overload) | 0 | 0 | 0 | 34 | 11 | 7 | 2 |
+| [clients](#clients) | 46 | 31 | 2 | 27 | 34 | 16 | 24 |
 | [operations](#operations) | 1 | 25 | 0 | 11 | 3 | 16 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 11 | 0 |
 
@@ -225,6 +225,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage, **limit** | [Abandoned transactions hold up a tenant's writes](abandoned-transactions-refuse-writes.md) |
 | outage | [A lone insert that gave up waiting for its rowids waited again, without end](insert-waits-past-its-limit.md) |
 | outage | [A request that adds rows can take over 10 s](inserts-wait-long-without-storage.md) |
+| outage | [A late copy of a `BEGIN` held the write turn for 5 s](late-begin-holds-the-turn.md) |
 | outage | [A prepared ROLLBACK can't end a lost transaction](prepared-rollback-cannot-end-lost-transaction.md) |
 | outage | [A request waits without end behind its stream's cursor](request-waits-behind-its-cursor.md) |
 | outage | [A `ROLLBACK` after a missed answer leaves the write turn taken](rollback-with-old-baton-keeps-turn.md) |
@@ -807,7 +808,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [After a clean stop, workers that start without coordinators take each other for drained](restarted-workers-stay-drained.md) |
 | outage | [After your own etcd is restored from a backup, running nodes see no change of membership](restored-etcd-freezes-membership.md) |
 | outage | [One worker that returned after a recovery stopped every worker](returning-worker-stops-whole-cluster.md) |
-| outage, **open** | [A silent zone costs a very busy fleet waits of about 5 s, and refusals](silent-zone-overloads-survivors.md) |
+| outage | [A silent zone costs a very busy fleet waits of about 5 s, and refusals](silent-zone-overloads-survivors.md) |
 | outage | [A cluster of three zones kept all of a tenant's copies in one](three-zones-kept-all-copies-in-one.md) |
 | outage | [A replaced host ended a replacement that it couldn't reach](unheard-replacement-is-ousted.md) |
 | outage | [A worker didn't start if the first copy of its label couldn't be read](unreadable-label-stops-worker.md) |
@@ -902,7 +903,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A long statement can still wait for over 10 s](long-statement-waits-past-the-bound.md) |
 | outage | [Some memory is outside any budget](memory-outside-the-budget.md) |
 | outage | [A transaction that outgrows the spill file crawls, passes `--memory`, and gets its neighbours refused](open-transaction-refuses-neighbours.md) |
-| outage, **open** | [Overload harms light tenants](overload-harms-light-tenants.md) |
+| outage | [Overload harms light tenants](overload-harms-light-tenants.md) |
 | outage | [Through the proxy, requests to an overloaded cluster wait for over 10 s](overloaded-proxy-passes-bound.md) |
 | outage | [On a busy worker, a tenant's own short queries keep its long statement from ever running](own-queries-starve-long-statement.md) |
 | outage | [While storage is down, receipts fill the writer's heap past `--memory`, and then its successor's](receipts-pass-memory.md) |
@@ -1026,7 +1027,6 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [On Node 20, `sendTimeoutMs` never fired once garbage had been collected](js-timeout-never-fires.md) |
 | outage, **open** | [After a transaction is lost at its COMMIT, Knex fails its calls until its next transaction](knex-stays-in-transaction-after-failed-commit.md) |
 | outage | [A large view or a wide table stops a tenant's feed for good](large-view-stops-feed-for-good.md) |
-| outage | [Long after a partition has healed, tenants' writes stop for 5 s](late-begin-holds-the-turn.md) |
 | outage, **client** | [A sync of libSQL doesn't end while its tenant is busy](libsql-sync-of-busy-tenant-never-ends.md) |
 | outage | [A long cursor hangs if its link drops only large packets](long-cursor-hangs-on-lossy-link.md) |
 | outage | [Slow SQL hangs when a proxy reaches the workers through nginx](nginx-passes-progress-and-slow-sql-hangs.md) |

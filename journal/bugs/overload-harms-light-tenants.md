@@ -1,12 +1,8 @@
 # Overload harms light tenants
 
-Status: open
+Status: fixed
 Area: overload
 Severity: outage
-
-- Symptom: Some of light tenants' requests are refused
-- Trigger: Thousands of stock clients begin to flood saturated links with no proxy, while the machines are short of CPU too
-- Remedy: Retry with a key, and put [the proxy](../../docs/applications/proxy.md) in front of such clients
 
 Developers (models) measured it with `paddock bench overload`: up to 5% of light tenants' requests were refused while others overloaded their worker, and more on saturated links.
 At the limit of connections idle ones are closed, and 2,175 requests got no answer. [The entry on overload](../overload.md) has what was tried.
@@ -97,7 +93,27 @@ An independent reviewer (a model) found that the case rightly went from `--via w
 Another developer (a model) moved a light tenant's request to the front of its gate once it had waited 3 s. In the case, 28 and 32 were then refused, against 11 and 14 in the runs between.
 Most likely the flood's first requests, which still count as light, took those places too. The promise at stake is that the tenants which use least go first. The bounds on time leave out an overload.
 
-## What is left
+## On starved machines
 
 An independent reviewer (a model) ran the case after those fixes. On four cores of its own, nothing was refused in nine runs of nine. On four that other programs kept busy, four runs of twelve had 10, 35, 76 and 122 failed requests.
-Those weren't traced, and nor was the developer's run with 8, so the bug stays open. The expected failure [`overload_harms_light_tenants.py`](../../openbugs/cases/overload_harms_light_tenants.py) shows it, but seldom on a quiet machine.
+
+A further developer (a model) logged the class and the tally of each light request that waited long. They had tallies of 4 to 12, and stood for seconds behind heavy tenants' requests in the same classes.
+A request was classed as it came, and again only if its tenant had gone from light to heavy. But stock clients that each wait for an answer come no faster than they are served. So a heavy tenant's tally stayed
+just under that line, and its first requests kept their good classes. **Every request is now classed again when it reaches the front.**
+
+We compared the remedies on the real queue, under a model of that flood. Each cell is the light requests that were refused in 100 runs, of about 23,000.
+
+| Requests a second that one gate serves: at first, and once it refuses | 280, 70 | 200, 50 | 150, 35 | 100, 35 |
+|---|---|---|---|---|
+| Before | 0 | 11 | 37 | 250 |
+| Waiting requests add to the tally | 0 | 6 | 20 | 259 |
+| A request that moves ahead keeps its seniority | 1 | 3 | 46 | 246 |
+| Tallies fade at a quarter of the pace | 1 | 6 | 8 | 33 |
+| **Classed again at the front** | 0 | 0 | 4 | 11 |
+
+Each build then ran the case 27 times, in turn, on four cores that twelve busy loops shared. Neither refused a light request there. Their p99 fell from 2.4 s (1.5 to 3.8) to 1.6 s (1.2 to 2.4).
+
+**What no gate can mend.** On a machine with six runnable threads for each core, the new build refused none in the six runs whose goodput was 33% of 1,400 or more. In ten with 9 to 23%, it refused 1 to 366.
+An equal share is then about what a "light" tenant asks for, and the perfect gate above refuses it too. Its new connections also waited for seconds behind the flood's, before any gate had seen them.
+
+**Test.** `TestLightTenantsOutlastAFloodOfStockClients`.
