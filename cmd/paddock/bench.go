@@ -72,6 +72,7 @@ func addBenchFlags(cmd *cobra.Command) *benchFlags {
 	flags.IntVar(&b.cores, "cores", 0, "own cluster: run the servers on so many cores, and the generator on the others")
 	flags.IntVar(&b.own.Cluster.Workers, "workers", 0, "own cluster: how many workers (default 3, or 4 where one fails)")
 	flags.IntVar(&b.own.Cluster.CommitDisks, "commit-disks", 0, "own cluster: "+commitDisksHelp)
+	flags.StringVar(&b.own.Cluster.KMS, "kms", "", "own cluster: encrypt its tenants under the master key at this `URL`")
 	flags.StringArrayVar(&b.own.Cluster.WorkerArgs, "worker-arg", nil, "own cluster: a `flag` for every worker, such as --standbys=1; may be repeated")
 	flags.StringVar(&b.own.Cluster.Binary, "binary", "", "own cluster: run this `program` (default this one)")
 	flags.StringVar(&b.own.Dir, "dir", "", "own cluster: keep its data under this `folder` (default the temporary one)")

@@ -79,6 +79,7 @@ Failing disks and clock jumps need a test build: go build -tags faults ./cmd/pad
 	f.IntVar(&o.schedule.Removals, "remove-workers", 0, "how many further workers to start, and to remove for good between the faults")
 	f.IntVar(&o.Cluster.GroupSize, "group-size", 3, groupSizeHelp)
 	f.IntVar(&o.Cluster.CommitDisks, "commit-disks", 2, "how many disks a commit waits for: 2 or 3")
+	f.StringVar(&o.Cluster.KMS, "kms", "", "encrypt the tenants under the master key at this `URL`")
 	f.IntVar(&o.groups, "add-groups", 0, "how many further groups of stores to start, and to add during the faults")
 	f.BoolVar(&o.schedule.Drains, "drain-groups", false, "keep draining and weighing the groups of stores during the faults, and remove the last at the end; implies --add-groups 1")
 	f.StringArrayVar(&o.Cluster.WorkerArgs, "worker-arg", nil, "a flag for every worker, such as --worker-arg=--standbys=1")

@@ -202,6 +202,23 @@ func (c keyCopier) compare(ctx context.Context, p keyPlace, tenant string) error
 	}
 }
 
+// afterRun compares all keys after a full pass, and otherwise those that have changed since the last run.
+func (c keyCopier) afterRun(ctx context.Context, full bool, every time.Duration) error {
+	var last api.KeyBackup
+	p, unopened := c.open(ctx)
+	if !full && unopened == nil && load(ctx, p, keysCopiedKey, &last) != nil {
+		last = api.KeyBackup{}
+	}
+	note, err := c.catchUp(ctx, last)
+	if err == nil && unopened == nil && note != last {
+		err = save(ctx, p, keysCopiedKey, note)
+	}
+	if err != nil {
+		return err
+	}
+	return c.report(ctx, note, every)
+}
+
 func (c keyCopier) report(ctx context.Context, note api.KeyBackup, every time.Duration) error {
 	if note.Where == "" {
 		return nil

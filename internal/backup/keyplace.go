@@ -28,6 +28,7 @@ import (
 const (
 	keyPlaceKey    = "key-place" // in the data's place: where that is
 	keyOwnerKey    = "cluster"
+	keysCopiedKey  = "copied" // how far the last run came
 	keysFolder     = "keys"
 	shreddedFolder = "shredded"
 	keyFolders     = 256

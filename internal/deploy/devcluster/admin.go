@@ -26,6 +26,20 @@ func (c *Cluster) SetCommitDisks(ctx context.Context, disks int) error {
 	return admin.SetSettings(ctx, api.Settings{CommitDisks: disks})
 }
 
+// encrypt puts the default group under a master key, unless that is "".
+func (c *Cluster) encrypt(ctx context.Context, master string) error {
+	if master == "" {
+		return nil
+	}
+	admin, err := c.admin()
+	if err != nil {
+		return err
+	}
+	defer admin.Close()
+	_, err = admin.EncryptGroup(ctx, api.DefaultGroup, master)
+	return err
+}
+
 // AddStoreGroups makes the cluster use the stores after the first group. Their slots move to them in
 // the background.
 func (c *Cluster) AddStoreGroups(ctx context.Context) error {

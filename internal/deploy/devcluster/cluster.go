@@ -92,6 +92,9 @@ func (c *Cluster) launch(ctx context.Context) error {
 	if err := c.SetCommitDisks(ctx, c.CommitDisks); err != nil {
 		return err
 	}
+	if err := c.encrypt(ctx, c.layout.KMS); err != nil {
+		return err
+	}
 	if !c.layout.UnusedStores {
 		if err := c.AddStoreGroups(ctx); err != nil {
 			return err

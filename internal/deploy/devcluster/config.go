@@ -27,6 +27,8 @@ type Config struct {
 	Workers, Stores, Coordinators int // by default 3, one group and 3
 	GroupSize                     int // of the stores: 3 by default, or 6
 	CommitDisks                   int // if not 0, the start sets [api.Settings.CommitDisks] to this
+	// KMS, if set, is the master key under which the start encrypts the default group.
+	KMS string
 	// UnusedStores keeps the stores after the first group out of the cluster until [Cluster.AddStoreGroups].
 	UnusedStores bool
 	// SimulatedMachines has each worker pass for a machine of its own: see [Node.SimulateMachine].

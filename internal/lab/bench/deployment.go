@@ -104,6 +104,11 @@ func (l Lab) Deploy(ctx context.Context, network *Network, fn func(*Deployment) 
 	if err := d.startNodes(ctx, api.Settings{RetentionS: retentionS, CommitDisks: l.Cluster.CommitDisks}); err != nil {
 		return err
 	}
+	if l.Cluster.KMS != "" {
+		if _, err := d.Admin.EncryptGroup(ctx, api.DefaultGroup, l.Cluster.KMS); err != nil {
+			return err
+		}
+	}
 	if err := d.startProxies(ctx, devcluster.Config{Dir: dir, Exited: l.logExit}, l.pinProxies(), network.Zones); err != nil {
 		return err
 	}

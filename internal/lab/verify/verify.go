@@ -95,7 +95,7 @@ func Start(ctx context.Context, c Config) (*Run, error) {
 		Tenants: c.Tenants, LargeMB: c.LargeMB, Episodes: c.Episodes, Disposable: c.Disposable, Concurrent: c.Concurrent, SameClock: c.URL == "",
 	}
 	if c.Backups || c.Follow {
-		clients.Backups = workload.Backups{Binary: c.Cluster.Binary, Dir: filepath.Join(c.Dir, backupDir), Follow: c.Follow}
+		clients.Backups = workload.Backups{Binary: c.Cluster.Binary, Dir: filepath.Join(c.Dir, backupDir), Follow: c.Follow, Encrypted: c.Cluster.KMS != ""}
 	}
 	if c.URL == "" {
 		err = r.startCluster(ctx, c, &clients)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 type Backups struct {
 	Binary, Dir string
 	Follow      bool // a continuous backup does the copying
+	Encrypted   bool // so the keys need a place too
 }
 
 const (
@@ -31,7 +33,12 @@ const readPerBackup = 4 // tenants
 func (w *Workload) backUp(random *rand.Rand) {
 	place := filepath.Join(w.Backups.Dir, "place")
 	_ = os.MkdirAll(place, 0o700) // if it is missing, every backup fails and the report shows that
-	followers, pruning := w.copiers(place), history.Unpack
+	run := []string{"run", place}
+	if w.Backups.Encrypted {
+		run = append(run, "--keys", place+"-of-keys")
+		_ = os.MkdirAll(place+"-of-keys", 0o700) // likewise
+	}
+	followers, pruning := w.copiers(run), history.Unpack
 	for _, f := range followers {
 		defer f.Kill()
 		pruning = history.BackUp // one that is starting stops it
@@ -45,7 +52,7 @@ func (w *Workload) backUp(random *rand.Rand) {
 		}
 		start, sound := w.History.Now(), false
 		w.newOp(backingUp, w.tenants[0], Worker{}, 0).run(func(o *op) {
-			sound = o.command(history.BackUp, "run", place) &&
+			sound = o.command(history.BackUp, run...) &&
 				(random.IntN(2) == 0 || o.command(pruning, "prune", place, "--keep-days", "0")) &&
 				(random.IntN(4) > 0 || o.command(history.Unpack, "check", place, "--pages"))
 		}, func() {})
@@ -58,11 +65,11 @@ func (w *Workload) backUp(random *rand.Rand) {
 	}
 }
 
-func (w *Workload) copiers(place string) (all []*process.Process) {
+func (w *Workload) copiers(run []string) (all []*process.Process) {
 	const parts = 2
 	for part := 1; w.Backups.Follow && part <= parts; part++ {
 		all = append(all, &process.Process{
-			Argv: []string{w.Backups.Binary, "backup", "run", place, "--follow", "--part", fmt.Sprint(part, "/", parts)},
+			Argv: slices.Concat([]string{w.Backups.Binary, "backup"}, run, []string{"--follow", "--part", fmt.Sprint(part, "/", parts)}),
 			Env:  w.backupEnv(), Log: filepath.Join(w.Backups.Dir, fmt.Sprint("follower-", part, ".log")),
 		})
 	}
