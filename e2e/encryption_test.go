@@ -383,6 +383,16 @@ func TestKeysAreShreddedAndRestoredInBuckets(t *testing.T) {
 	shredAndRestore(s, s3test.Location(server, "backup"), s3test.Location(server, "keys"))
 }
 
+// wrappedKeysOf returns the ends of those of a name, as storage has them.
+func (s vaultSite) wrappedKeysOf(name string) (texts []string) {
+	for _, stored := range bodyOf[api.StoredList](s.admin("GET /v1/backup/keys?tenant="+name, "").is(http.StatusOK)).Names {
+		if found := regexp.MustCompile(`"wrapped":"[^"]*([^"]{40})"`).FindSubmatch(stored.Head); found != nil {
+			texts = append(texts, string(found[1]))
+		}
+	}
+	return texts
+}
+
 func shredAndRestore(s vaultSite, place, keyPlace string) {
 	t := s.t
 	s.create("plain", "")
@@ -417,6 +427,10 @@ func shredAndRestore(s vaultSite, place, keyPlace string) {
 	s.cli.Prints("", "tenant legal-hold acme --lift")
 	s.cli.Fails("--tags audit", "tenant shred acme")
 	s.keyed().Prints("", "backup export", place, "acme", "acme.db", "--snapshot", first)
+	wrapped := s.wrappedKeysOf("acme")
+	if len(wrapped) != 2 || len(s.Role("store")) > 0 && len(s.filesWith(wrapped[0])) == 0 {
+		t.Fatalf("the search doesn't find the wrapped keys %q while they are stored", wrapped)
+	}
 	s.cli.Prints("(?s)Keys destroyed: 2.*complete by .*keys of their own: copy, copy-of-copy", "tenant shred acme --tags audit")
 	s.awaitStatus(true, `"current":true`)
 	follower.Kill()
@@ -426,6 +440,9 @@ func shredAndRestore(s vaultSite, place, keyPlace string) {
 	if copies, _ := filepath.Glob(filepath.Join(keyPlace, "keys/*/acme/*.*.*")); len(copies) > 0 {
 		t.Errorf("the keys' place still has %v", copies)
 	}
+	s.eventually("no node's disk has a wrapped key", func() bool {
+		return !slices.ContainsFunc(wrapped, func(text string) bool { return len(s.filesWith(text)) > 0 })
+	})
 	silent := s.Role("worker")[2]
 	silent.Kill()
 	s.awaitStatus(false, silent.Name)
@@ -457,6 +474,10 @@ func shredAndRestore(s vaultSite, place, keyPlace string) {
 		next.cli.Prints("Snapshot", "backup run", t.TempDir(), "--keys", nextKeys)
 		next.keyed().Prints("", "backup export", place, "deleted", "deleted.db", "--snapshot", first, "--keys", nextKeys)
 		next.keyed().Fails("acme was shredded", "backup export", place, "acme", "acme.db", "--snapshot", first, "--keys", nextKeys)
+		next.cli.Prints("", "backup forget-keys", bodyOf[api.Status](next.admin("GET /v1/status", "")).KeyBackups[0].Where)
+		if left := bodyOf[api.Status](next.admin("GET /v1/status", "")).KeyBackups; len(left) != 1 || !strings.HasSuffix(left[0].Where, nextKeys) {
+			t.Errorf("the keys' backups are %+v", left)
+		}
 		next.Kill()
 	}
 }

@@ -34,7 +34,7 @@ func init() {
 	}
 	conn := addConnectFlags(cmd)
 	root.AddCommand(group(cmd, conn.backupRun(), conn.backupList(), conn.backupCheck(), conn.backupTags(), conn.backupPrune(), conn.backupAudit(),
-		conn.backupExport(), conn.backupRestore(), conn.backupRestoreCluster(), conn.backupMissing()))
+		conn.backupExport(), conn.backupRestore(), conn.backupRestoreCluster(), conn.backupMissing(), conn.backupForgetKeys()))
 }
 
 // placeCommand completes a command whose first argument is a backup's place. It may need no cluster.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"net/http"
 	"strings"
 	"time"
 
@@ -136,15 +137,29 @@ func printShredded(w io.Writer, done api.Shredded) {
 	}
 }
 
+func (conn *connection) backupForgetKeys() *cobra.Command {
+	return conn.command(&cobra.Command{
+		Use:     "forget-keys WHERE",
+		Short:   "Say that you have deleted an earlier place of wrapped keys",
+		Long:    "The status and every shred name each place that has had the wrapped keys, until you say that it is gone. Give it as the status does.",
+		Example: "  paddock backup forget-keys s3://backup-keys/books",
+	}, func(cmd *cobra.Command, c *client.Client, args []string) error {
+		if err := c.Call(cmd.Context(), http.MethodPost, "/v1/backup/keys/forget", api.KeyBackup{Where: args[0]}, nil); err != nil {
+			return err
+		}
+		return conn.printDone(cmd, "Forgot %s.", args[0])
+	})
+}
+
 func printEncryption(w io.Writer, status api.Status) {
 	for _, g := range status.Encryption {
 		fmt.Fprintln(w, g.Summary)
 	}
 	for _, b := range status.KeyBackups {
 		if b.Current {
-			fmt.Fprintf(w, "The keys' backup at %s has followed every shred and rotation.\n", b.Where)
+			fmt.Fprintf(w, "The keys' backup at %s is up to date.\n", b.Where)
 		} else {
-			fmt.Fprintf(w, "The keys' backup at %s has yet to follow a shred or a rotation.\n", b.Where)
+			fmt.Fprintf(w, "The keys' backup at %s has yet to follow the last shred or change of master key.\n", b.Where)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"maps"
 	"reflect"
+	"slices"
 	"strings"
 	"time"
 
@@ -146,6 +147,10 @@ func (r *Record) Adopt(from Record) {
 	from.Encryption = maps.Clone(from.Encryption)
 	for group, e := range from.Encryption {
 		from.Encryption[group] = e.Unswept()
+	}
+	from.KeyBackups = slices.Clone(from.KeyBackups)
+	for i := range from.KeyBackups { // they still have the keys, and this cluster's backups don't go there
+		from.KeyBackups[i].EveryS = 0
 	}
 	*r = from
 }

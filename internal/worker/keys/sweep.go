@@ -28,9 +28,11 @@ const (
 	DisksForget = time.Hour
 
 	sweepEvery, longestRest = time.Second, 6 * time.Hour
-	// While only history is left to expire, a sweep rests for so many times as long as it took.
-	restFactor   = 100
-	sweptAtOnce  = 32
+	// The rests after passes that change nothing double, up to so many times as long as a pass takes.
+	restFactor = 100
+	// A conversion keeps a core busy, so each worker has about two.
+	sweptPerWorker, fewestSwept, mostSwept = 2, 4, 128
+
 	convertWait  = 2 * time.Hour
 	mostExamples = 5
 )
@@ -50,6 +52,7 @@ type Sweeper struct {
 func (s *Sweeper) Run(ctx context.Context) {
 	ctx = pace.WithRank(ctx, pace.Background)
 	var next time.Time
+	var rest time.Duration
 	var last *cluster.Record
 	for ctxtime.Sleep(ctx, sweepEvery) {
 		record := s.Ring.cfg.Records.Current()
@@ -63,11 +66,11 @@ func (s *Sweeper) Run(ctx context.Context) {
 		if err != nil && ctx.Err() == nil {
 			s.Ring.cfg.Logger.Warn("can't go through the tenants that are to be encrypted; will try again", "err", err)
 		}
-		rest := min(restFactor*time.Since(began), longestRest)
-		if busy || err != nil {
+		if busy || news {
 			rest = 0
 		}
-		last, next = record, time.Now().Add(max(rest, 2*sweepEvery))
+		rest = max(min(2*rest, restFactor*time.Since(began), longestRest), 2*sweepEvery)
+		last, next = record, time.Now().Add(rest)
 	}
 }
 
@@ -103,7 +106,7 @@ func (s *Sweeper) Sweep(ctx context.Context) (busy bool, _ error) {
 		return false, err
 	}
 	p := &sweep{Sweeper: s, groups: s.due(record), left: map[string]*api.EncryptionLeft{}, later: map[string]Wrapping{}, worked: map[string]bool{}}
-	p.work.SetLimit(sweptAtOnce)
+	p.work.SetLimit(min(max(sweptPerWorker*s.Ring.cfg.Workers(), fewestSwept), mostSwept))
 	for group := range p.groups {
 		p.left[group] = new(api.EncryptionLeft)
 	}
@@ -185,26 +188,35 @@ func (p *sweep) convert(ctx context.Context, files bool) error {
 	if len(wanted) == 0 {
 		return nil
 	}
-	for e, err := range storage.Scan(ctx, p.Ring.cfg.Storage, "") {
+	for page, err := range storage.Pages(ctx, p.Ring.cfg.Storage, storage.Query{Limit: pageSize, KeepUnreadable: true}) {
 		if err != nil {
 			return err
 		}
-		group, m, err := readHead(e.Name, e.Head)
-		switch {
-		case err != nil:
-			return err
-		case !wanted[group]:
-		case files:
-			p.work.Go(func() error { p.lookAtFiles(ctx, group, e.Name, m); return nil })
-		case !m.Encrypted() || m.EncryptedFrom == pagefile.Converting:
-			p.work.Go(func() error { p.convertOne(ctx, group, e); return nil })
-		case m.Tags.Plain(): // its writer or the janitor is at them
-			p.count(group, e.Name, plain, nil)
-		case !m.AllEncrypted():
-			p.count(group, e.Name, history, nil)
+		for _, e := range page.Entries {
+			p.visit(ctx, e, wanted, files)
 		}
 	}
 	return nil
+}
+
+var errUnreadable = errors.New("its head can't be read, so it may be of this group")
+
+func (p *sweep) visit(ctx context.Context, e storage.Entry, wanted map[string]bool, files bool) {
+	switch group, m, err := readHead(e.Name, e.Head); {
+	case e.Unreadable || err != nil && e.Head.Exists(): // which keeps no other from being converted
+		for group := range wanted {
+			p.count(group, e.Name, plain, errUnreadable)
+		}
+	case !e.Head.Exists() || !wanted[group]:
+	case files:
+		p.work.Go(func() error { p.lookAtFiles(ctx, group, e.Name, m); return nil })
+	case !m.Encrypted() || m.EncryptedFrom == pagefile.Converting:
+		p.work.Go(func() error { p.convertOne(ctx, group, e); return nil })
+	case m.Tags.Plain(): // its writer or the janitor is at them
+		p.count(group, e.Name, plain, nil)
+	case !m.AllEncrypted():
+		p.count(group, e.Name, history, nil)
+	}
 }
 
 func readHead(name string, head lease.Head) (group string, m pagefile.Manifest, err error) {

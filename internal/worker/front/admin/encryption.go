@@ -279,3 +279,16 @@ func (f *Fleet) NoteKeyBackup(ctx context.Context, note api.KeyBackup) (api.KeyB
 		return nil
 	})
 }
+
+// ForgetKeyBackup takes the operator's word that a copy of the wrapped keys has been deleted.
+func (f *Fleet) ForgetKeyBackup(ctx context.Context, gone api.KeyBackup) (api.KeyBackup, error) {
+	found := false
+	return gone, f.update(ctx, func(r *cluster.Record) error {
+		is := func(b api.KeyBackup) bool { return b.Where == gone.Where }
+		if found = found || slices.ContainsFunc(r.KeyBackups, is); !found {
+			return api.Errorf(api.NotFound, "the cluster knows of no keys at %.200q: give the place as `paddock status` has it", gone.Where)
+		}
+		r.KeyBackups = slices.DeleteFunc(r.KeyBackups, is)
+		return nil
+	})
+}

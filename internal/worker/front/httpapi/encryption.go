@@ -21,6 +21,7 @@ func (s *Server) encryptionRoutes() {
 	s.admin("GET /v1/backup/key-changes", whole(http.StatusOK, t.KeyChanges))
 	s.admin("GET /v1/backup/keys/{stored}", named(t.StoredKey))
 	s.adminReading("PUT /v1/backup/keys", withBody(http.StatusOK, unnamed(s.Fleet.NoteKeyBackup)))
+	s.adminReading("POST /v1/backup/keys/forget", withBody(http.StatusOK, unnamed(s.Fleet.ForgetKeyBackup)))
 }
 
 func (s *Server) shredTenant(w *exchange, r *http.Request) error {

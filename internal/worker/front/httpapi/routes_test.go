@@ -37,6 +37,7 @@ var fieldsOf = map[string]string{
 	"PUT /v1/groups/{name}/encryption":    "kms",
 	"PUT /v1/backup/cursor":               "place snapshot cursor",
 	"POST /v1/backup/heads":               "names",
+	"POST /v1/backup/keys/forget":         "where changes current every_s",
 	"PUT /v1/backup/keys":                 "where changes current every_s",
 	"PUT /v1/tenants/{name}/tags/{tag}":   "at_txid at_time at_tag keep_s",
 	"PUT /v1/groups/{name}/tags/{tag}":    "at_txid at_time at_tag keep_s",
