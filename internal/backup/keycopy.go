@@ -45,7 +45,12 @@ func RememberKeys(ctx context.Context, c *Cluster, keyed Place) (Place, error) {
 	if known, _ := keyLocation(ctx, place); known == location { // if that can't be read, it is written again
 		return place, nil
 	}
-	if _, err := (keyCopier{c, keyFinder(keyed, nil)}).catchUp(ctx, api.KeyBackup{}); err != nil {
+	copier := keyCopier{c, keyFinder(keyed, nil)}
+	note, err := copier.catchUp(ctx, api.KeyBackup{})
+	if err == nil {
+		err = copier.report(ctx, note, 0) // now, so that a cluster restored from the first snapshot knows of the place too
+	}
+	if err != nil {
 		return nil, err
 	}
 	return place, save(ctx, place, keyPlaceKey, location)
