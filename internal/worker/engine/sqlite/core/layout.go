@@ -265,6 +265,17 @@ const (
 	cursorValid       = 0 // a value of the last
 	btCursorHints     = 3
 	seeksEqual        = 2 // one of those
+	btCursorShared    = 20
+	btCursorPage      = 116
+
+	// BtShared and MemPage
+	sharedUsableSize  = 40
+	sharedPages       = 48
+	nodeOverflows     = 12
+	nodeCells         = 24
+	nodeOverflowPlace = 28
+	nodeOverflowCell  = 36
+	nodeData          = 56
 
 	// CellInfo
 	cellPayload   = 8

@@ -116,6 +116,9 @@ var patches = []patch{
 	{"_sqlite3VdbeExec", "@_sqlite3BtreeInsert(_, _+_, _&138", "insertRow($op, "},
 	{"_sqlite3VdbeExec", "@_sqlite3BtreeInsert(_, _, _, _); _ =", "insertKey($op, "},
 	{"_sqlite3VdbeExec", "mem[$op+2]; _ := @_sqlite3BtreeDelete", "deleteRow("},
+	// Where a page that is too full or too empty is given its neighbours. With none, the balance starts at the page itself.
+	{"_balance", "$bulk = _&1; $first = 0; _ := load16($parent+_); _ = _; _ := mem[$parent+_]; _ := _; _ = _; $others = _+_; @if $others >= 2 { var _ int32; if $place == 0",
+		"if $bulk == 0 && m.splitsAlone(v0, $parent, $place) { $first, $others = $place, 0 }"},
 	// OP_Rewind, OP_Last, and OP_SeekGE and its kin: on a table, with a bound above all rowids, and on an index.
 	{"_sqlite3VdbeExec", "@_sqlite3BtreeFirst(_, _+_); store32", "scanFromFirst($stmt, $op, "},
 	{"_sqlite3VdbeExec", "@_sqlite3BtreeLast(_, _+_); store32", "walkFromLast("},
