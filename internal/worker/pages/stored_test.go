@@ -97,18 +97,18 @@ func BenchmarkStoredBytes(b *testing.B) {
 	books := openBooks(b, tenant, path, ledger.Payments{Size: *storedMB * 1e6, Keys: ledger.UUID4})
 	for range 8 {
 		var commits, logged, checkpoints int
-		var cpu time.Duration
-		var reads, readBytes int64
+		var cpu, takingOver time.Duration
+		var takeovers, reads, readBytes int64
 		s.puts.Store(0)
 		s.putBytes.Store(0)
 		for ; commits < *storedCommits/8; checkpoints++ {
 			for n, full := 0, logged+2<<20; n < *storedEvery && logged < full; n++ {
 				logged += books.post()
 				commits++
-				if n == min(*storedEvery, 1000)/2 && (*storedMB == 0 || checkpoints == 0) {
+				if n == min(*storedEvery, 1000)/2 && (*storedMB == 0 || checkpoints%8 == 0) {
 					s.reads.Store(0)
 					s.readBytes.Store(0)
-					takeOver(b, tenant)
+					takeovers, takingOver = takeovers+1, takingOver+takeOver(b, tenant)
 					reads, readBytes = reads+s.reads.Load(), readBytes+s.readBytes.Load()
 				}
 			}
@@ -117,15 +117,12 @@ func BenchmarkStoredBytes(b *testing.B) {
 			must(b, err)
 			cpu += threadTime() - start
 		}
-		takeovers := int64(1)
-		if *storedMB == 0 {
-			takeovers = int64(checkpoints)
-		}
 		files, err := s.ListFiles(b.Context(), tenant.Name)
 		must(b, err)
-		fmt.Printf("%4d MB: %5d B stored and %4d B logged a commit, %5.1f µs; %.1f files a checkpoint, %d kept; a takeover reads %d KB in %.1f calls\n",
+		fmt.Printf("%4d MB: %5d B stored and %4d B logged a commit, %5.1f µs; %.1f files a checkpoint, %d kept; a takeover reads %d KB in %.1f calls and %.0f ms\n",
 			tenant.Size()/1e6, s.putBytes.Load()/int64(commits), logged/commits, cpu.Seconds()*1e6/float64(commits),
-			float64(s.puts.Load())/float64(checkpoints), len(files), readBytes/1000/takeovers, float64(reads)/float64(takeovers))
+			float64(s.puts.Load())/float64(checkpoints), len(files), readBytes/1000/max(takeovers, 1), float64(reads)/float64(takeovers),
+			takingOver.Seconds()*1000/float64(takeovers))
 	}
 	moveAway(b, tenant)
 	snapshot, start := tenant.Snapshot(), time.Now()
@@ -135,12 +132,15 @@ func BenchmarkStoredBytes(b *testing.B) {
 	fmt.Printf("a cold copy reads %.0f MB/s\n", float64(size)/1e6/time.Since(start).Seconds())
 }
 
-// takeOver opens a second copy of the tenant on a worker with empty caches.
-func takeOver(t testing.TB, tenant *pagestest.Tenant) {
+// takeOver opens a second copy of the tenant on a worker with empty caches, and returns how long that took.
+func takeOver(t testing.TB, tenant *pagestest.Tenant) time.Duration {
 	dir := t.TempDir()
 	defer os.RemoveAll(dir)
 	cache := newCache(t, pages.Config{Storage: tenant.Storage, Dir: dir})
+	began := time.Now()
 	_, err := cache.Open(t.Context(), tenant.Source())
+	took := time.Since(began)
 	must(t, err)
 	must(t, cache.Close())
+	return took
 }
