@@ -132,7 +132,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | Entry | Outcome |
 |---|---|
 | [The page format](page-format.md) | A copy-on-write page table over immutable files |
-| [Bytes stored](stored-bytes.md) | A page is a whole version and up to two patches |
+| [Bytes stored](stored-bytes.md) | A page is a whole version and up to two patches, and a large tenant splits a full leaf of random keys in two |
 | [Checkpoints](checkpoints.md) | Rare by age, and bounded by the size of the log |
 | [History](history.md) | Checkpoints link back at powers of two |
 | [One record, and one replay](one-replay.md) | The writer, feeds, backups and the janitor share them. A periodic backup stays a pass |

@@ -31,6 +31,15 @@ The log of changes needed a mend too. A store may still have a file from the slo
 Under its seal a batch of 128 slots searched all the group's heads, and copied its own. That took 2.2 s at a million heads, and would have taken over 30 s at the target, which is past the promise.
 A store now keeps its names by slot too, and a mover sizes each batch by what its first slot holds.
 
+`go test ./internal/store -run xxx -bench Drain -benchtime Nx` drains a group that has half of N heads and files, while one tenant after another opens. One run each, on 12 quiet cores, with the disks in memory.
+
+| N | The drain | The longest open |
+|---|---|---|
+| 40,000 | 2.8 s | 0.14 s |
+| 400,000 | 34 s | 0.21 s |
+
+With batches four times as large, on starved cores, it was 0.5 s at 100,000 and 2.8 s at a million. A seal of over 2 s brings in the other two movers, which only add to the work.
+
 A batch has at least one slot, so the seal grows again beyond about 8 million tenants, or 100 million files. At the target a slot has 5,000 heads and 100,000 files.
 
 ## What is left

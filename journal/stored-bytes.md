@@ -76,6 +76,32 @@ At 600 MB that levels off at 7,000 to 8,600 bytes. At 5 GB, each 200,000 commits
 - **That the first minutes tell.** A tenant that was just imported stores 2.5 KB a commit, since no page is due to be stored whole yet.
 - **That the stores' packs leaked.** See below.
 
+## Splitting a leaf alone
+
+The next aim was 3 kB for random keys, with no slower wakes or reads of the past. We first tuned the checkpoints again, on a tenant of 400 MB, over the last half of 240,000 commits, with a checkpoint at every 2 MiB of log. One run each.
+
+| | Bytes a commit | A cold takeover reads, MB | The database at the end, MB |
+|---|---|---|---|
+| As it was: 1,100 of log, 2,750 of whole pages, 1,650 of patches, 500 of index, 1,550 moved | 7,590 | 490 | 634 |
+| Garbage up to 150%, twice the files, and small patches compressed | 6,700 | 710 | 633 |
+| The same, with longer patches, and first patches in files of their own | 6,790 | 710 | 633 |
+| **A full leaf is split in two, with the checkpoints as they were** | 3,920 | 620 | 707 |
+| That, and the tuning of the third row | 3,190 | 650 | 728 |
+
+The tuning only traded bytes stored for bytes read, so it was dropped. The cost is made earlier, in SQLite, which shares a full leaf's entries with both neighbours and so soon has a full leaf again.
+A split touches one old page, and comes a third as often. In a database of 32 MiB or more, a leaf of an index is now split if the new key is no part of a run. Keys in runs would leave half of each leaf empty for good.
+
+On 12 quiet cores, old and new side by side, once each:
+
+| Size at the start | Commits | Bytes a commit, last half | Checkpoint, µs a commit | Cold takeover, ms | Size at the end, MB |
+|---|---|---|---|---|---|
+| 40 MB | 48,000 | 7,730 → 4,030 | 282 → 221 | 148 → 162 | 91 → 107 |
+| 400 MB | 104,000 | 6,770 → 4,970 | 377 → 304 | 478 → 424 | 489 → 603 |
+
+**3 kB was missed.** The shorter run at 400 MB is all in the wave of splits that follows an import, when every leaf fills at about one time. That is also when the database is largest, by a quarter.
+Cold takeovers and reads of the past replay a log in the same way. They touch a fifth fewer pages, but at these sizes they fetch nearly all files, which grow with the database. Wakes replay nothing, and weren't timed.
+What is left is 750 bytes of log, 450 of index, and patches that are rewritten about five times. A fourth piece for each page would save some of that, for one more read.
+
 ## Fewer files to merge
 
 The old rule kept at most eight files under 4 MiB. A busy tenant now writes 2 MB of patches at a time, which die within minutes, and merging them
