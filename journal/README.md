@@ -181,6 +181,8 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [What the fixes cost](cost-of-fixes.md) | Nothing that shows in the posting; 8% and 23% of ORMs' immediate and concurrent transactions. Since 0.3.0, about 3% more CPU on the mix flat out |
 | [CPU at light load](light-load.md) | Most of it was threads waking each other, so their number follows the load |
 | [One I/O loop](one-loop.md) | Requests and sockets run in rounds on one loop, which moves to another goroutine when a request blocks |
+| [The way with no proxy](no-proxy.md) | Our two clients do all that the proxy does, given its token |
+| [The path's floor](path-floor.md) | Packets, wakes and fsyncs are what is left, and a tick held the replicator for too long |
 | [All cores](all-cores.md) | Any number of runners share the loop, and none owns a socket or a tenant |
 | [A request's path](request-path.md) | The time is spread over twenty parts that mostly wait for memory, so a tenant's is prefetched |
 | [Fewer packets](packets.md) | Replies carry TCP's acknowledgements, and a standby that forwarded a request finishes its wait |
