@@ -16,7 +16,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [backups](#backups) | 45 | 33 | 2 | 22 | 14 | 10 | 0 |
 | [replication](#replication) | 15 | 3 | 1 | 21 | 3 | 5 | 2 |
 | [storage](#storage) | 24 | 4 | 7 | 39 | 5 | 11 | 2 |
-| [cluster](#cluster) | 6 | 4 | 0 | 30 | 1 | 4 | 1 |
+| [cluster](#cluster) | 6 | 4 | 0 | 31 | 1 | 4 | 1 |
 | [access](#access) | 0 | 2 | 37 | 5 | 3 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 11 | 7 | 2 |
 | [clients](#clients) | 46 | 31 | 2 | 27 | 34 | 16 | 24 |
@@ -785,6 +785,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A restored cluster took over the old one's notes of lost stores](restored-cluster-keeps-old-store-losses.md) |
 | outage | [A worker whose peer port is blocked can keep its tenants, and commit nothing](closed-peer-port-stops-tenants-for-good.md) |
 | outage, **open** | [A replaced host that starts while it is cut off from the whole cluster can later end its replacement](cut-off-host-ousts-its-replacement.md) |
+| outage | [A record with no change raised the level](empty-change-raises-the-level.md) |
 | outage | [A worker dropped its warrant before it had a new one](failed-write-drops-the-warrant.md) |
 | outage | [After a failover, commits were acknowledged on the disks of one zone alone](failover-keeps-standby-in-own-zone.md) |
 | outage | [One node on another cluster's directory stops both clusters, if they share a secret](foreign-directory-joins-two-clusters.md) |

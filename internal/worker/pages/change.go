@@ -60,6 +60,8 @@ func readChangeHeader(r *wire.Reader) changeHeader {
 	h := changeHeader{uploaded: r.Bool(), time: clock.ReadDate(r, format > 1), size: r.Int(), sum: r.Fixed()}
 	if format == signedFormat {
 		h.author = r.Bytes()
+	}
+	if len(h.author) > 0 && r.Err() == nil { // a reader that has failed, as on a record with no change, gives the latest format
 		level.Saw(level.Fourth)
 	}
 	if h.size < 0 || h.size > pagefile.MaxSize {
