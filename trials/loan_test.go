@@ -181,12 +181,13 @@ func frozenBorrowerAnswers(tr *trial) (late bool) {
 	return late
 }
 
-// replacedBorrowerAnswers has the writer take the borrower for dead at once, and change its lease.
+// replacedBorrowerAnswers has the writer take both standbys for dead, and so change its lease at once. With one left, it would put that off.
 func replacedBorrowerAnswers(tr *trial) (late bool) {
 	tr.script(func() {
 		read := tr.Client(0, firstWriter).Read
 		before := tr.succeeds(read()).Lease
-		turn, heal := tr.borrow(borrower), tr.n.Depose(borrower)
+		turn, healOne, healOther := tr.borrow(borrower), tr.n.Depose(borrower), tr.n.Depose(otherStandby)
+		heal := func() { healOne(); healOther() }
 		for start := time.Now(); read().Lease <= before && time.Since(start) < time.Minute; { //nolint:revive // every millisecond counts
 		}
 		late = readsLate(turn, heal)
