@@ -41,3 +41,36 @@ A daily full pass on S3 would still have read 20 million heads. So each row of t
 Under 10,000 objects and tenants every run is a full pass, since that is cheap and keeps the stronger promise. A rule by the last pass's duration would have made a run's promise depend on the machine's load.
 
 The hourly snapshots of a continuous backup still list the place, now side by side. They merge all their layers anyway. A follower on S3 still lists all heads when a worker restarts, and could use the lists.
+
+## Measured
+
+`BenchmarkChoresOnS3` in `e2e` runs six workers on SeaweedFS, behind a relay with Amazon's delays: a median of 30 ms for a read, 60 for a write, and a slow call in 200.
+These are single runs, or two where there are two figures. All but the wakes ran on a crowded machine. The sizes for 20 million are extrapolated.
+
+| Seconds until redundant, with 600 tenants open | 3,000 tenants | 30,000 |
+|---|---|---|
+| Two workers are stopped and start, before | 14.7 | 72.9 |
+| With lists | 2.7 | 2.8 |
+| Two are killed and start, before | 11.5 | 221 |
+| With lists | 8.7 | 5.5 |
+
+The failovers of the last row made 18 and 24 writes of lists, beside 1,177 and 1,281 of heads. A whole zone that crashes still costs a read for each name on its lists, which is minutes at 400,000 open tenants.
+
+| Seconds for a backup with 100 tenants changed | Small | Ten times larger |
+|---|---|---|
+| On S3, before (3,000 and 30,000 tenants) | 30, 29 | 87, 82 |
+| Now. The small one is a full pass, by ETags | 11, 11 | 10, 12 |
+| On stores, now (12,000 and 120,000) | 4.6, 4.6 | 3.7, 3.2 |
+| A full pass on stores, with nothing changed | 4.0 | 7.7 |
+
+A snapshot still lists its parts, one for 256 tenants, and each run reads the day's snapshots to see whether to prune.
+
+| 100 wakes a second on quiet cores, ms | p50 | p99 |
+|---|---|---|
+| Before | 141 | 238 |
+| A tenant that is on no list | 176 | 332 |
+| One that slept within 15 minutes | 142 | 246 |
+
+So a first wake pays the difference between a write and the read that it overlaps, and misses its goal of 250 ms. No order of calls avoids that while the name must be stored first.
+The way out is the fourth option above, with a new rule of the protocol: a takeover that has fenced the writer's list, and finds the name missing there, knows that the lease never served, and needs no member.
+A longer stay on the list would spare more wakes, but the status and each backup would read more heads.

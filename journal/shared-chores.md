@@ -27,3 +27,19 @@ A copy of its disk from those two minutes passes if the worker stops before that
 To count any missing replica as lost after an idle note would have made a power cut at that moment need an operator. On stores nothing has changed, since their writes are free.
 
 The janitor's listings cost as much as writes, so it asks every 25 s while nothing is due. A minute would have broken the promise that a purge ends within one.
+
+## Measured
+
+`BenchmarkChoresOnS3`, as for [the lists of leases](lease-lists.md#measured). Each rate is of one run, over the first 40 s at most, in which each worker's gate is still widening from 4 to 16.
+
+| Tenants a second | Sealing | Expiry, with compaction |
+|---|---|---|
+| Before: 6 workers and 600 tenants, on crowded cores | 5 | 9 |
+| 2 workers and 600 tenants, on crowded cores | 9 | 9 |
+| 6 workers and 2,000, on quiet cores | 59 | |
+| 20 workers and 6,000, on quiet cores | 139 | 113 |
+
+A visit to each of 20 million tenants every day takes 231 a second. By extrapolation that needs about 40 workers, and the limit of 512 visits at once allows little more. Only tenants that were active a week earlier are visited for expiry, so a group's tag is the larger job.
+A plan's progress is only in memory, so a new finder reads the first names again.
+
+In five idle minutes three workers made 29 writes and 12 listings, where they had made 366 and 60. That is 84,000 writes a month for each, against 1.05 million.
