@@ -67,6 +67,7 @@ func (s *Storage) load(ctx context.Context, name string) (object, error) {
 }
 
 func (s *Storage) fetch(ctx context.Context, name string) (o object, err error) {
+	gather(ctx, s.headReads, name)
 	err = inTurn(ctx, s.headReads, name, false, func(ctx context.Context) (err error) {
 		o, err = hedged(ctx, &s.reads, func(ctx context.Context) (object, error) { return s.fetchOnce(ctx, name) })
 		return err

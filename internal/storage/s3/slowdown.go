@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/pace"
 )
 
@@ -16,6 +17,16 @@ import (
 func newHeadGate() *pace.Gate {
 	return pace.NewGate(pace.Config{Limits: pace.Limits{Floor: 1, Usual: maxConnections, Ceiling: maxConnections}, Span: time.Second / 4})
 }
+
+// gather comes before the read of a head. Each takeover is checked against one of Paddock's own, by a read that all who wait share.
+// While reads queue, those would take most of the rate, so each first waits for company.
+func gather(ctx context.Context, gate *pace.Gate, name string) {
+	if strings.HasPrefix(name, ".") && gate.Waiting() > 0 {
+		ctxtime.Sleep(ctx, gatherFor)
+	}
+}
+
+const gatherFor = 400 * time.Millisecond
 
 // gatedKey marks the context of a request that its gate repeats, if the bucket asks for fewer.
 type gatedKey struct{}

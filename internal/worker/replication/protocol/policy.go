@@ -68,7 +68,7 @@ func (n *Node) judgeFailover(members []lease.Member, own *replica) verdict {
 			}
 		default:
 			if !n.fleet.slow[m.Node] || n.fleet.slow[n.cfg.Name] {
-				ahead = timing.SecondTurn
+				ahead = n.secondTurn()
 			}
 			standby, _ := n.reach(m.Node)
 			if !certain && !slices.Contains(standby.Accuses, writer) {
@@ -89,6 +89,15 @@ func (n *Node) judgeFailover(members []lease.Member, own *replica) verdict {
 		return wait
 	}
 	return result
+}
+
+// secondTurn is how long the second standby leaves a tenant to the first. A bucket's rate is shared by all workers. So while
+// this one's own failovers wait for it, the first standby's do too, and to try those as well would only take their turns.
+func (n *Node) secondTurn() time.Duration {
+	if n.cfg.Reopens && n.schedule.counts[failover] > 0 {
+		return timing.OutsiderTurn
+	}
+	return timing.SecondTurn
 }
 
 // assess says what t needs, going by what this worker already knows. It answers a waiting caller if

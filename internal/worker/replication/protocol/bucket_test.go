@@ -2,9 +2,11 @@ package protocol
 
 import (
 	"testing"
+	"time"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/base/level"
+	"paddock/internal/base/timing"
 )
 
 func TestAReplicaWithNoClaimAccusesStorageOnlyOfWhatItCannotHaveCopied(t *testing.T) {
@@ -27,6 +29,19 @@ func TestAReplicaWithNoClaimAccusesStorageOnlyOfWhatItCannotHaveCopied(t *testin
 	} {
 		if got := n.known(held).forgottenBy(c.head.Lease, c.head); got != c.forgotten {
 			t.Errorf("%s: forgotten is %v", name, got)
+		}
+	}
+}
+
+func TestOnABucketTheSecondStandbyLeavesTheRateToTheFirst(t *testing.T) {
+	for _, c := range []struct {
+		bucket    bool
+		failovers int
+		want      time.Duration
+	}{{false, 9, timing.SecondTurn}, {true, 0, timing.SecondTurn}, {true, 9, timing.OutsiderTurn}} {
+		n := &Node{cfg: Config{Reopens: c.bucket}}
+		if n.schedule.counts[failover] = c.failovers; n.secondTurn() != c.want {
+			t.Errorf("%+v: it waits %v", c, n.secondTurn())
 		}
 	}
 }
