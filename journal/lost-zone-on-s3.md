@@ -1,6 +1,6 @@
 # A lost zone, on S3
 
-**A failover takes one write in place of two, and workers keep to whatever rate the bucket gives them. That holds the waits to 5 s for about RESULT_SIZE open tenants. For 400,000 it doesn't.**
+**A failover takes one write in place of two, and workers keep to whatever rate the bucket gives them. That holds the waits to 5 s for about 20,000 open tenants. For 400,000 it doesn't.**
 
 ## The problem
 
@@ -46,7 +46,10 @@ Each row is one run that stands for 30,000 open tenants, and adds to the one abo
 | Two writes, each retried by itself | 9.2, and 16 for a transaction | 568 | 3.8 |
 | A gate for writes, whose turn includes the retries | 9.2 | 14 | 1.2 |
 | One write, and a turn for each attempt | 5.9 to 8.9 in three runs | 0 | 0.2 to 0.4 |
-RESULT_ROW
+| A gate for reads too | 9.0 | 69 | 0.5 |
+| Own heads wait to be shared, and second standbys wait for the first | 8.4 | 0 | 0.7 |
+
+The last two rows shorten no wait, but reads that got 503 fell from over 3,000 a second to about 110, and no worker took itself for cut off. With the gate alone, the checks for old copies took nearly all the reads.
 
 ## Wrong guesses
 
