@@ -1,6 +1,15 @@
 # Shorter write turns
 
 [Loans](loans.md) missed all three of their goals. This entry traces a transaction, sets each step beside its floor, and says what was changed and what wasn't.
+**A contended turn is a quarter shorter, but all three goals are still missed.**
+
+| With zones 1 ms apart, callers in any zone, at 2,000 commits a second | Release 0.5.0, on an earlier day | Now | PostgreSQL 18 | Goal |
+|---|---|---|---|---|
+| An ORM transaction's p50 and p99, ms | 19.5 and 36 | 14.6 and 29 | 13.1 and 19.7 | Half of PostgreSQL's |
+| A one-request commit's p99 | 15.6 | 13.8 | 7.0 | Below PostgreSQL's |
+| A hot tenant's transactions, of 250 a second beside 250 postings | 87 | 164 | All, at a p99 of 16 ms | All, at 25 ms |
+
+Those are the medians of [three runs](#the-designs-compared). At that load the servers' 8 cores are three quarters full, and a trip within a zone takes 0.87 ms, mostly in waits for a core. So the first two rows now depend on the CPU for a request, and not on the protocol.
 
 ## Where the time goes
 
@@ -41,6 +50,15 @@ So an exclusive turn can't be shorter than about 2.4 ms here, with a client that
 | A copy takes records as they arrive while a loan is on its way, and so during their fsync | Not timed alone. In one trace, a loan had waited 650 µs for thirteen records |
 | Callers tell zones by the shortest round trip of 10 to 20 s | Not timed alone. The old estimate rose with load, and then sent a lent transaction past its borrower, which took 11 ms for that turn. With equal trips everywhere, it had made 28,000 offers in five minutes |
 
+The first three together were timed on the idle machine, in turn with the build before:
+
+| One tenant | Before | After |
+|---|---|---|
+| Transactions a second, from 16 clients | 179, 192, 179 | 235, 221, 252 |
+| Their p99 in ms at 150 a second, beside 150 postings and their reads | 79, 54, 91 | 20, 20, 18 |
+| Its reads' p99 then | 3.7, 3.5, 3.7 | 4.7, 4.7, 4.5 |
+| CPU µs for a request then | 474, 458, 476 | 578, 573, 488 |
+
 Polling costs up to a core in each of two processes, and only while a tenant is contended. For every transaction it would take 1.3 ms off the median, and add about 2.4 ms of CPU to a commit's 3, so it isn't used for that.
 
 ## What was not
@@ -58,6 +76,33 @@ Polling costs up to a core in each of two processes, and only while a tenant is 
 | Answer the next transaction's first reads early, if they touch no page of the last commit | 0.5 to 0.8 ms | The engine would have to know each answer's pages, cached ones too, and `Paddock-Txid` would name two states in one transaction. It is the largest that is left |
 
 None of these was built, so their figures are estimates.
+
+## The designs, compared
+
+One build ran the same traffic with loans, with a proxy that never asks for one, and with concurrent transactions. The second leaves locality and read leases at the writer.
+Two clusters ran at a time, each on 16 of an idle machine's 32 cores, and shared its disk. Each cell has all three runs, which measured 2 to 6 s each. All books were right.
+
+```sh
+paddock bench app --cores 8 --zones 1ms --large-mb 2 --tenants 1000 --warmup 15s mix@2000
+paddock bench app --cores 8 --zones 1ms --large-mb 2 --tenants 1 --clients 16 orm mix@500   # and with --numbered
+```
+
+| | Loans | Locality alone | Concurrent | PostgreSQL 18 |
+|---|---|---|---|---|
+| **At 2,000 a second:** a transaction's p50, ms | 17.2, 14.3, 14.6 | 18.4, 17.4, 17.9 | 20.7, 22.8, 20.7 | 13.1, 12.7, 13.3 |
+| Its p99 | 82, 29, 28 | 40, 36, 40 | 36, 46, 34 | 20, 19, 20 |
+| A one-request commit's p99 | 28, 13, 14 | 18, 16, 18 | 11, 15, 9.3 | 7.0, 6.5, 7.0 |
+| A read's p99 | 16, 6.8, 6.5 | 6.2, 6.0, 6.1 | 6.7, 9.6, 6.1 | 3.3, 2.9, 3.4 |
+| CPU µs for a request | 293, 282, 285 | 270, 268, 267 | 277, 275, 278 | 202, 201, 206 |
+| **One tenant:** transactions a second | 247, 247, 243 | 116, 117, 110 | 997, 959, 976 | 1,443, 1,489, 1,476 |
+| With a gapless number each | 227, 236, 232 | 102, 104, 100 | 131, 130, 126 | 130, 136, 129 |
+| Of 250, beside 250 postings | 165, 164, 158 | 90, 89, 91 | All | All |
+| Their p99, ms | A queue grows | A queue grows | 30, 30, 25 | 15, 16, 16 |
+
+The host held the cores back most in the first run with loans, which has that column's worst figures. With locality alone, three requests failed in one of the overloaded runs.
+
+**Loans stay the default.** They have the best transactions at this load, and twice the rate on one tenant, for 6% more CPU and a tenth more on reads' p99. Concurrent transactions stay for clients that retry, since only they carry the hot tenant.
+Locality does nothing for this traffic, and stays for [callers that keep to a zone](locality.md). The earlier comparison in which it equalled loans had put every caller in the writer's zone, which is other traffic. So none of the three became needless.
 
 ## Copies that nobody used
 

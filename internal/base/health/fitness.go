@@ -3,9 +3,8 @@ package health
 import (
 	"time"
 
-	"paddock/internal/base/timing"
-
 	"paddock/internal/base/placement"
+	"paddock/internal/base/timing"
 )
 
 // failedFor is how long a failed call counts against a node.
