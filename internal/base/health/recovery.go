@@ -14,8 +14,8 @@ type recovery struct {
 	recovering  atomic.Bool
 	recoveredAt time.Duration // when the last one ended, or will
 
-	queued   atomic.Bool // since the last tick
-	queuedAt time.Duration
+	queued      atomic.Bool // since the last tick
+	queuedUntil time.Duration
 }
 
 func (t *Table) noteRecovery() {
@@ -23,8 +23,8 @@ func (t *Table) noteRecovery() {
 	if slices.ContainsFunc(t.partners, lost) {
 		t.beginRecovery(t.tickAt)
 	}
-	if t.queued.Swap(false) || !t.Recovering() {
-		t.queuedAt = t.tickAt
+	if t.queued.Swap(false) {
+		t.queuedUntil = t.tickAt + 2*timing.Heartbeat
 	}
 	t.recovering.Store(t.tickAt < t.recoveredAt)
 }
@@ -45,5 +45,5 @@ func (t *Table) NoteQueue() { t.queued.Store(true) }
 func (t *Table) Backlogged() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.Recovering() && t.tickAt-t.queuedAt < 2*timing.Heartbeat
+	return t.Recovering() && t.tickAt < t.queuedUntil
 }
