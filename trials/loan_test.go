@@ -181,13 +181,12 @@ func frozenBorrowerAnswers(tr *trial) (late bool) {
 	return late
 }
 
-// replacedBorrowerAnswers has the writer take both standbys for dead, and so change its lease at once. With one left, it would put that off.
+// replacedBorrowerAnswers has the writer take the borrower for dead at once, and change its lease.
 func replacedBorrowerAnswers(tr *trial) (late bool) {
 	tr.script(func() {
 		read := tr.Client(0, firstWriter).Read
 		before := tr.succeeds(read()).Lease
-		turn, healOne, healOther := tr.borrow(borrower), tr.n.Depose(borrower), tr.n.Depose(otherStandby)
-		heal := func() { healOne(); healOther() }
+		turn, heal := tr.borrow(borrower), tr.n.Depose(borrower)
 		for start := time.Now(); read().Lease <= before && time.Since(start) < time.Minute; { //nolint:revive // every millisecond counts
 		}
 		late = readsLate(turn, heal)
