@@ -62,3 +62,23 @@ It is now the time of the order, and a sweep that finds a key with a later round
 
 Snapshots of all keys, which expire after a day, would rewrite two million keys for each new tenant, or else lag behind the data. The place is instead a mirror with one object for each key, written before the first copy that needs it.
 It deletes only for a tombstone or a later wrapping, never because the cluster lacks a key. There are no old copies to expire.
+
+## What it costs
+
+`bench app`, `cold` and `stampede` with `--cores 8`, with and without `--kms`, and Vault on the same machine. Other work had the machine's other cores.
+
+| | Plain | Encrypted |
+|---|---|---|
+| CPU for a request of the application's mix, in three pairs of runs, µs | 309, 277, 275 | 312, 292, 308 |
+| A cold tenant's first commit at 1 MB, p50 in two runs, ms | 14.3, 15.0 | 15.5, 14.7 |
+| The same at 200 MB | 12.3, 12.2 | 16.9, 13.3 |
+| The same for a tiny tenant with 2,000 commits | 6.5, 7.0 | 10.2, 9.7 |
+| Those three with a master key in a file, ms | | 14.7, 12.8, 7.2 |
+| Those three with 30 ms added to each call to storage, ms | 102, 356, 133 | 102, 360, 135 |
+| The longest wait when a worker with 8,000 tenants is killed, ms | 1,416 | 1,432 |
+
+The goals were 3% of CPU, and a tenth of a cold open. The pairs can't settle the first: the proxies, which do the same work either way, differed by up to 10%.
+In a profile of the workers and stores, 0.5% of the samples are in the code of encryption and keys.
+
+The second is missed for the quickest opens, by the call to Vault, which takes about 3 ms. That call already runs beside the lease's claim and the first read of pages.
+Only keeping sleeping tenants' keys in memory, or the second option of [where keys live](#where-keys-live), would save it.
