@@ -134,3 +134,23 @@ It wasn't the disk, and it wasn't the host, which took a core for over 10 ms one
 4. **The generator's collections,** on its two cores, were in another eight.
 
 So they are fewer and shorter, and not gone: five of 50 ms or more, against 23.
+
+## Waves of checkpoints
+
+The goal was that the worst 10 s of 20 minutes, at 60% of the peak, have a p99 within twice the median's. We ran `bench app --cores 8 --zones 1ms --warmup 20s mix@1900` on an otherwise idle machine of 32 cores,
+and set each second's p99 beside the workers' metrics, the disk's counters and the time that the host took. Each row is one run of about 11 minutes, which is all that machine was free for. Other changes lie between the two builds.
+
+| p99 of the median 10 s and of the worst, ms | Reads | One-request commits | ORM transactions |
+|---|---|---|---|
+| Before | 5.5, 12.4 | 10.8, 27.4 | 30, 74 |
+| With the checkpoints spread | 5.3, 13.3 | 9.6, 26.9 | 24, 67 |
+
+**Before, 19 of the 24 worst seconds were in three waves of checkpoints,** three minutes apart, with 50 to 150 a second and none in between. They only expired history. The benchmark keeps two minutes of that, and each checkpoint sets the time of the next expiry, so tenants that were created together stayed in step.
+Their gate didn't help, since it widens until clients feel it. With a retention of days a busy tenant makes no such checkpoint, but a wave still follows whenever the retention is lowered.
+
+Each tenant now draws its time from a span of 0.2 s for each open tenant, up to 5 minutes. The tenth of the seconds with the most checkpoints had a mean p99 for reads of 10.5 ms, against 5.5 in the rest. Now it is 5.9 against 5.4. The tenants also checkpoint somewhat less often.
+
+**The ratio is still 2.5 to 2.8, so the goal isn't shown to be met.** But the second run's worst seconds have another cause: in two stretches, the host took up to 5.7 of the machine's cores. Outside those, the worst single seconds had p99s of 10, 17 and 48 ms, which is within twice the medians.
+What is left of our own is the collector: a second with a collection has 6.8 ms against 5.3. The workers' memory rose from 4.9 GB in the second minute to 5.6 in the tenth. [At a lighter load](levelling-off.md#the-indexes-of-pages), that is when it levelled off.
+
+We also made the disk cache's tidying rest between its holes, and hold its lock for only a thousand slots at a time. It was found by reading, as the likely cause of an earlier run's worst window, just after which the workers' disks shrank. Neither run was long enough to erase a tenant, so that gain isn't measured.
