@@ -26,3 +26,7 @@ A bare program with a commit's messages and fsyncs had a median of 7 to 10 ms th
 We had guessed that equal runners would shorten the queues, and had tested verdicts only with a few sick workers among healthy ones.
 
 Two mistakes of ours cost the rest of this run. The second group of stores was never added, so the first filled its disks, and the runs at 15,000 didn't start. And the workers' logs were too large to fetch, which we saw only after giving the machines back.
+
+## The second run
+
+**The question,** written before it: now that verdicts allow for a noisy fleet, and standbys copy only what they will use, is this build at least as good as 7a2a2621 on such machines, at 6,000 and at 15,000? Where does its time go? And what do tenants see there when a zone goes silent?
