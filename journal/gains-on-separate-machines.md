@@ -30,3 +30,34 @@ Two mistakes of ours cost the rest of this run. The second group of stores was n
 ## The second run
 
 **The question,** written before it: now that verdicts allow for a noisy fleet, and standbys copy only what they will use, is this build at least as good as 7a2a2621 on such machines, at 6,000 and at 15,000? Where does its time go? And what do tenants see there when a zone goes silent?
+
+The build was cdfd8aea, with [the probe](../results/phases.patch). There were nine stores, and each build ran once at each rate. The bare program had a median of 9 to 11 ms, and a p99 of 36 to 45.
+
+| p50 and p99, in ms | 7a2a2621 at 6,000 | cdfd8aea at 6,000 | 7a2a2621 at 15,000 | cdfd8aea at 15,000 |
+|---|---|---|---|---|
+| A read | 11.4 and 154 | 8.0 and 75 | 16 and 893 | 13 and 3,965 |
+| A one-request commit | 23 and 274 | 16 and 122 | 36 and 655 | 27 and 3,932 |
+| An ORM's transaction | 93 and 983 | 62 and 451 | 147 and 5,898 | 113 and 4,981 |
+| Failed, of 1.4 and 3.6 million | 0 | 0 | 10,892 | 122,118 |
+| CPU for a request, in µs | 398 | 469 | 266 | 349 |
+| Workers' time: computing, in the kernel, idle, stolen | 15, 18, 50, 17% | 17, 22, 40, 21% | 28, 20, 40, 13% | 32, 25, 26, 18% |
+| Generators' time that was stolen | 29% | 21% | 22% | 14% |
+
+The stolen time differs too much between runs for the gain at 6,000 to count as proved. The loss at 15,000 has a plain cause, though.
+
+| cdfd8aea at 6,000, from the proxy, in ms | In all | Outside | Queue | SQL | Proof |
+|---|---|---|---|---|---|
+| A read, typical | 6.8 | 5.9 | 0.6 | 0.15 | 0.1 |
+| Its slowest hundredth | 126 | 56 | 62 | 0.4 | 7 |
+| A one-request commit, typical | 14.7 | 5.8 | 0.5 | 0.4 | 8.0 |
+| Its slowest hundredth | 177 | 43 | 97 | 2.3 | 35 |
+| A transaction's middle statement, typical | 5.6 | 5.0 | 0.5 | 0.1 | 0 |
+| Its slowest hundredth | 91 | 51 | 38 | 0.3 | 1 |
+
+The phases are [as before](where-the-time-goes.md#method). A typical commit takes 1.6 times the bare program's, and nearly all of it is trips and fsyncs on starved machines.
+
+- **The last were last because one machine was starved.** It lost 43% of its time, and had 80% of the slowest reads. At 15,000 two such machines were full, while the others were a quarter idle. They kept their tenants, where 7a2a2621 had emptied its own. So the cure for the churn had gone too far.
+- **We no longer batched under load.** For the same requests, the workers made 2.3 times as many writes to their peers, and twice the fsyncs. Each packet is dear on these machines.
+- **Noise passed for zones.** In 25 s, proxies made 32,000 offers of loans that could gain nothing, and four fifths of the 9,100 loans were recalled.
+
+**A silent zone,** at 4,000 commits a second: the longest wait was 3.3 s, nothing was refused, and 40 open transactions had to be run again. After 3 s the p99 was within twice the calm one. When the zone returned, the longest wait was 3.7 s. All books were right in every run.

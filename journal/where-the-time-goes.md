@@ -7,7 +7,7 @@ One machine can't tell, since its zones are a relay that shares the cores, and i
 
 ## Method
 
-All runs are of 7a2a2621 with [a probe](../results/phases.patch), and send [the application's mix](app-baseline.md). For one request in 64, the proxy and the writer each note their times, and the patch's script joins them by the request's id.
+All runs are of 7a2a2621 with [a probe](../results/phases.patch), which now fits later builds, and send [the application's mix](app-baseline.md). For one request in 64, the proxy and the writer each note their times, and the patch's script joins them by the request's id.
 A row is the mean of the requests in the middle tenth by total time (*typical*), or in the slowest hundredth. A slowest hundredth has only 3 to 470 samples, so trust its shape and not its digits. All books were right in every run.
 
 | Phase | What it covers |
