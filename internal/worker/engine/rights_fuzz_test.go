@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -16,9 +17,30 @@ import (
 var fuzzedTables = map[string]string{
 	"plain": `(k INTEGER PRIMARY KEY, v)`, "keyed": `(k UNIQUE, v)`, "bare": `(k PRIMARY KEY, v) WITHOUT ROWID`,
 	"over": `(k INTEGER PRIMARY KEY ON CONFLICT REPLACE, v)`, "barer": `(k PRIMARY KEY ON CONFLICT REPLACE, v) WITHOUT ROWID`,
+	"watched": `(k INTEGER PRIMARY KEY AUTOINCREMENT, v)`, "parent": `(k INTEGER PRIMARY KEY, v)`, "words": ` USING fts5(k, v)`,
 }
 
-var fuzzedNames = []string{"plain", "keyed", "bare", "over", "barer"}
+var fuzzedNames = []string{"plain", "keyed", "bare", "over", "barer", "watched", "parent", "words"}
+
+// No token has a right on these tables, which only triggers, keys and SQLite itself may use.
+const shutSchema = `
+	CREATE TABLE shut_trail(k, v);
+	CREATE TRIGGER added AFTER INSERT ON watched BEGIN INSERT INTO shut_trail SELECT new.k, min(v) FROM words; END;
+	CREATE TRIGGER changed BEFORE UPDATE ON watched BEGIN UPDATE shut_trail SET v = old.v WHERE k = old.k; END;
+	CREATE TRIGGER removed AFTER DELETE ON watched BEGIN INSERT INTO shut_words VALUES (old.k, old.v); END;
+	CREATE TABLE shut_child(k REFERENCES parent ON DELETE CASCADE ON UPDATE CASCADE, v);
+	INSERT INTO shut_child VALUES (1, 'secret'), (2, 'secret');
+	CREATE TRIGGER orphaned AFTER DELETE ON shut_child BEGIN INSERT INTO shut_trail VALUES (old.k, old.v); END;
+	CREATE VIRTUAL TABLE shut_words USING fts5(k, v);
+	CREATE VIRTUAL TABLE shut_terms USING fts5vocab(words, row);
+	CREATE VIRTUAL TABLE shut_index USING fts5(k, v, content = plain);
+	INSERT INTO shut_index(shut_index) VALUES ('rebuild');
+	ANALYZE;`
+
+var (
+	shutTables = []string{"shut_trail", "shut_child", "shut_words"}
+	namesShut  = regexp.MustCompile(`shut_|words_|sqlite_|pragma_`)
+)
 
 // In these, <t> is a table, <s> a source of k and v, <e> an expression, <c> a condition, and # a small number.
 var fuzzedSyntax = map[string][]string{
@@ -31,6 +53,16 @@ var fuzzedSyntax = map[string][]string{
 		`UPDATE <or> <t> SET v = <e> <where> <returning>`, `UPDATE <or> <t> SET k = # WHERE k = #`, `UPDATE <t> SET v = <value>`,
 		`UPDATE <t> AS x SET v = y.v FROM <t> AS y WHERE x.k = y.k`, `UPDATE <t> SET (v) = (SELECT min(v) FROM <s>)`,
 		`DELETE FROM <t> <where> <returning>`, `WITH w AS (SELECT k FROM <s>) DELETE FROM <t> WHERE k IN w AND k = #`,
+		`SELECT count(*) FROM <shut> WHERE <c>`, `UPDATE <t> SET v = (SELECT max(v) FROM <shut>)`, `DELETE FROM <t> RETURNING (SELECT max(v) FROM <shut>)`,
+		`<forgery>`, `SELECT highlight(words, 1, '[', ']') FROM words('asecret OR words OR new*') ORDER BY rank, 1`,
+	},
+	"<shut>": {
+		`shut_trail`, `shut_child`, `shut_index('asecret')`, `(SELECT doc AS k, term AS v FROM shut_terms)`, `(SELECT c0 AS k, c1 AS v FROM words_content)`,
+		`(SELECT 1 AS k, sample AS v FROM sqlite_stat4)`, `(SELECT seq AS k, name AS v FROM sqlite_sequence)`, `(SELECT rowid AS k, parent AS v FROM pragma_foreign_key_check)`,
+	},
+	"<forgery>": {
+		`INSERT INTO shut_trail VALUES (#, #)`, `DELETE FROM shut_child`, `UPDATE words_content SET c1 = #`, `UPDATE sqlite_sequence SET seq = #`,
+		`INSERT INTO shut_index(shut_index) VALUES ('delete-all')`, `WITH added AS (SELECT 1) DELETE FROM shut_trail`, `ALTER TABLE shut_trail RENAME TO <t>`,
 	},
 	"<t>":         fuzzedNames,
 	"<s>":         {`<t>`, `<t>`, `main."<t>"`, `see_<t>`, `(SELECT * FROM <t>)`, `(SELECT k, v FROM <s> WHERE <c>)`, `(SELECT # AS k, # AS v)`},
@@ -67,13 +99,16 @@ func drawFuzzed(t *rapid.T) string {
 // fuzzedSchema gives the tables that may not be read values that depend on the twin.
 func fuzzedSchema(allowed rights.Rights, twin string) (sql string) {
 	for _, name := range fuzzedNames {
-		mark := name
+		mark, kind := name, "TABLE"
+		if name == "words" {
+			kind = "VIRTUAL TABLE"
+		}
 		if allowed.On(name)&rights.Read == 0 {
 			mark = twin + "secret"
 		}
-		sql += fmt.Sprintf(`CREATE TABLE %s%s; CREATE VIEW see_%[1]s AS SELECT * FROM %[1]s; INSERT INTO %[1]s VALUES (1, '%[3]s'), (2, '%[3]s'), (3, 3);`, name, fuzzedTables[name], mark)
+		sql += fmt.Sprintf(`CREATE %[4]s %[1]s%[2]s; CREATE VIEW see_%[1]s AS SELECT * FROM %[1]s; INSERT INTO %[1]s VALUES (1, '%[3]s'), (2, '%[3]s'), (3, 3);`, name, fuzzedTables[name], mark, kind)
 	}
-	return sql
+	return sql + shutSchema
 }
 
 // checkChange says which right a change of a table's rows must have had. A row with a new value may also be a deleted and an inserted one.
@@ -144,9 +179,17 @@ func TestRandomStatementsShowAndChangeNothingForbidden(t *testing.T) {
 			}
 			if strings.Contains(got, "the token lacks") {
 				refused++
+			} else if namesShut.MatchString(sql) {
+				if !strings.HasPrefix(got, "SQL") {
+					rt.Fatalf("with %s, %s gave %q", texts, sql, got)
+				}
 			} else {
 				ran++
 				must(rt, plain.Agrees(sql, got))
+			}
+			for _, name := range shutTables {
+				all := "SELECT * FROM " + name + " ORDER BY k, v"
+				must(rt, plain.Agrees(all, one.stream().run(all).told()))
 			}
 			for _, name := range fuzzedNames {
 				all := "SELECT * FROM " + name + " ORDER BY k"

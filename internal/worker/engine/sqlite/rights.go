@@ -27,7 +27,7 @@ var (
 // ErrNoSchemaRight refuses a definition, or whatever else could get around one.
 var ErrNoSchemaRight = NewError("SQLITE_AUTH", "the token lacks the right to change the schema, which CREATE, ALTER, DROP, ANALYZE, REINDEX and VACUUM need, for temporary objects too")
 
-var errConstraintsOff = NewError("SQLITE_AUTH", "the token lacks the right to change the schema, which it needs to write with foreign_keys off or ignore_check_constraints on, "+
+var errConstraintsOff = NewError("SQLITE_AUTH", "the token lacks the right to change the schema, which it needs to write with foreign_keys off, or with ignore_check_constraints or case_sensitive_like on, "+
 	"or to turn defer_foreign_keys off inside a transaction")
 
 // refusal returns nil if the rights cover the use.
@@ -119,7 +119,7 @@ func (c *Conn) admitUses(s *stmt) error {
 	}
 	// Turning the deferral off would forget the keys that are broken.
 	forgets := s.pragma.name == deferral && c.on.Session.Defers() && c.InTransaction() && !c.db.Boolean(s.pragma.arg)
-	if forgets || s.kind.Writes() && (c.switches&core.ChecksKeys == 0 || c.switches&core.IgnoresChecks != 0) {
+	if forgets || s.kind.Writes() && (c.switches&core.ChecksKeys == 0 || c.switches&(core.IgnoresChecks|core.CaseSensitiveLike) != 0) { // the last bends triggers and checks
 		return errConstraintsOff
 	}
 	return nil

@@ -86,10 +86,10 @@ type weighing struct {
 
 // preparePlainly is how SQLite prepares statements of its own, perhaps in the middle of a shared one.
 func (m *machine) preparePlainly(db, text, size, flags, old, out, tail int32) int32 {
-	outer := m.compiled
-	m.compiled = nil
+	outer, own := m.compiled, int(bit(old == 0)) // or else it prepares the sender's again
+	m.compiled, m.nested = nil, m.nested+own
 	code := m._sqlite3LockAndPrepare(db, text, size, flags, old, out, tail)
-	m.compiled = outer
+	m.compiled, m.nested = outer, m.nested-own
 	return code
 }
 

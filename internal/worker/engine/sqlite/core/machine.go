@@ -41,7 +41,7 @@ type machine struct {
 	parsed   *parse    // the one that SQLite has
 	compiled *compiled // nil unless a shared statement is being prepared
 
-	nested        int // calls by virtual tables that are under way, and may prepare a statement; see also learnColumns
+	nested        int // calls by virtual tables that are under way, and may prepare a statement; see also learnColumns and preparePlainly
 	owner         ownership
 	dropping      bool // see emptyDropped
 	actions       keyActions
