@@ -37,7 +37,7 @@ func (g Grant) Check(v Validity) error {
 	case g.Admin:
 	case g.Source.Kind == IssuedToken:
 		if g.Issued < v.Floor(g.Subject) {
-			return Refuse(api.Unauthorized, "the tenant's tokens for the subject %q were revoked after this one was made; ask its issuer for a new one", g.Subject)
+			return Refuse(api.Unauthorized, "since this token was made, those of the subject %q were revoked, or another tenant has taken the name; ask its issuer for a new one", g.Subject)
 		}
 	case g.ID != v.ID:
 		return Refuse(api.Unauthorized, "the token is for an earlier tenant of this name, which was deleted; make a new token")

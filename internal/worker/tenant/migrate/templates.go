@@ -6,7 +6,6 @@ import (
 
 	"paddock/api"
 	"paddock/internal/storage"
-	"paddock/internal/worker/tenant/provision"
 )
 
 // templates knows what each template's tables show of one plan. It reads each once, when it is first asked.
@@ -50,7 +49,7 @@ func (t *templates) progress(ctx context.Context, name string) (Progress, error)
 			template.at, err = t.fleet.Local.Inspect(ctx, name, state.Head, t.plan)
 		}
 		if err != nil {
-			template.err = api.Errorf(api.Unavailable, "reading the template %s: %v", strings.TrimPrefix(name, provision.TemplatePrefix), err)
+			template.err = api.Errorf(api.Unavailable, "reading the template %s: %v", strings.TrimPrefix(name, storage.TemplatePrefix), err)
 		}
 		t.read[name] = template
 	}
@@ -59,7 +58,7 @@ func (t *templates) progress(ctx context.Context, name string) (Progress, error)
 
 // having returns the templates whose progress passes a test. One that can't be read is left out, since no tenant of it would serve.
 func (t *templates) having(ctx context.Context, has func(Progress) bool) (names []string, _ error) {
-	for e, err := range storage.ScanReadable(ctx, t.fleet.Storage, provision.TemplatePrefix) {
+	for e, err := range storage.ScanReadable(ctx, t.fleet.Storage, storage.TemplatePrefix) {
 		if err != nil {
 			return nil, api.Errorf(api.Unavailable, "listing templates: %v", err)
 		}
@@ -67,7 +66,7 @@ func (t *templates) having(ctx context.Context, has func(Progress) bool) (names 
 			continue
 		}
 		if at, _ := t.progress(ctx, e.Name); has(at) {
-			names = append(names, strings.TrimPrefix(e.Name, provision.TemplatePrefix))
+			names = append(names, strings.TrimPrefix(e.Name, storage.TemplatePrefix))
 		}
 	}
 	return names, nil

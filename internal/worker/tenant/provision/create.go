@@ -16,6 +16,7 @@ import (
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages/pagefile"
 	"paddock/internal/worker/tenant/deleted"
+	"paddock/internal/worker/tenant/settings"
 )
 
 const (
@@ -114,6 +115,9 @@ func (p *Provisioner) try(ctx context.Context, name string, state storage.State,
 	}
 	fresh.Born = state.Promised + 1 // of rivals that saw the same state, at most one gets it
 	head, err := p.storage.Claim(ctx, name, fresh.Born)
+	if err == nil && head.Born != 0 {
+		fresh.Settings, err = settings.OfSuccessor(fresh.Settings, time.Now())
+	}
 	if err == nil && head.Cold() && !taken(head) {
 		fresh.Manifest, err = p.withKey(ctx, name, fresh, from)
 	}

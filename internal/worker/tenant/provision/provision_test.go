@@ -28,6 +28,7 @@ import (
 	"paddock/internal/worker/tenant/deleted"
 	"paddock/internal/worker/tenant/history"
 	"paddock/internal/worker/tenant/provision"
+	"paddock/internal/worker/tenant/settings"
 )
 
 // A site is storage with one worker. Its publishes can be made to lose their replies.
@@ -146,8 +147,9 @@ func TestAReusedNameInheritsNothing(t *testing.T) {
 	first, err := s.FromFile(ctx, "a", bytes.NewReader(database(1, 9)), api.Import{MaxBytes: 1 << 30}, nil)
 	s.ok(err)
 	s.deleteA()
-	second, err := s.Empty(ctx, "a", []byte("settings"))
-	if err != nil || second.Tenant == first.Tenant || string(second.Settings) != "settings" {
+	second, err := s.Empty(ctx, "a", settings.Settings{Expires: 7}.Encode())
+	its, _ := settings.Read(second.Settings)
+	if err != nil || second.Tenant == first.Tenant || its.Epoch == 0 || its != (settings.Settings{Expires: 7, Epoch: its.Epoch}) {
 		t.Fatalf("the second head is %+v: %v", second, err)
 	}
 	s.wantFiles("a", 0)

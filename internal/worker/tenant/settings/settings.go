@@ -75,6 +75,14 @@ func First(m migrate.Membership, at migrate.Progress, limits api.Limits) []byte 
 	return Settings{Membership: m, Migration: at, Limits: limits}.Encode()
 }
 
+// OfSuccessor returns a new tenant's first settings, for a name that has had a tenant before. An issuer's tokens go by
+// the name, so those from until now are ended, and with them any that the earlier tenant had revoked.
+func OfSuccessor(first []byte, now time.Time) ([]byte, error) {
+	s, err := Read(first)
+	s.Epoch = call.EpochAt(now)
+	return s.Encode(), err
+}
+
 // Read decodes the settings of a tenant's head.
 func Read(b []byte) (s Settings, err error) {
 	if len(b) == 0 {
