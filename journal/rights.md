@@ -43,7 +43,7 @@ The first plan put the author in the log record. But history keeps only a record
 
 A change of schema could be audited in three places. The worker that takes a request would have to read every body, and would guess. A reader of the history would cost work for each tenant.
 The writer knows for certain, by SQLite's schema cookie, which rises even if a trigger is dropped and put back. It syncs the event to its own disk before it appends the record.
-If that disk is lost within a second, so is the event, like any other. The commit's author is still in the tenant's history then.
+That event is lost with the disk, so [the next writer records the change again](bugs/schema-change-lost-from-audit-log.md).
 
 ## Issuers
 
@@ -70,4 +70,5 @@ Three earlier pairs with 30 rights ran flat out, always with the full token firs
 ## Tests
 
 `TestRandomStatementsShowAndChangeNothingForbidden` runs random statements under random rights on two tenants that differ only in what may not be read, and on plain SQLite.
-A run of 100,000 statements, of which 55,720 were refused, found nothing. Its tables have no triggers, foreign keys or virtual tables, which `TestAStatementNeedsJustItsRights` covers case by case.
+A run of 100,000 statements, of which 55,720 were refused, found nothing. A reviewer (a model) then gave it triggers, cascades, FTS5 with its shadow, content and vocabulary tables, and the statistics. Another 30,000 statements, of which 18,271 were refused, found nothing.
+Reading the code found more: [`case_sensitive_like`](bugs/like-pragma-bends-constraints.md), [`table_list`](bugs/table-list-needs-rights.md), and [an undelete](bugs/undelete-revives-issuers-tokens.md).

@@ -221,8 +221,8 @@ func (w *worker) startTenants(ctx context.Context) (err error) {
 	w.events = audit.New(audit.Config{Worker: w.Node.Name, Dir: w.Node.Dir, Storage: w.storage, Now: w.clock.Now, Logger: w.Node.Logger})
 	w.sealer = w.newSealer()
 	w.host = tenant.New(tenant.Config{
-		AuditSchema: w.events.BeginSchema,
-		Node:        w.Node.Name, Storage: w.storage, Pages: w.pages, Keys: w.ring, Engine: w.engine, Converter: w.converter, Sealer: w.sealer, Clock: w.clock,
+		Audit: w.events,
+		Node:  w.Node.Name, Storage: w.storage, Pages: w.pages, Keys: w.ring, Engine: w.engine, Converter: w.converter, Sealer: w.sealer, Clock: w.clock,
 		Cluster: hostCluster{w.records, w.node}, Tokens: w.tokens, Plans: hostPlans{w.records, w.eras}, Clients: w.records,
 		Recovering:    w.node.Peers().Health().Recovering,
 		ReceiptMemory: w.budget.receipts, CopyMemory: w.budget.copies, TempDir: w.tempDir(), Crowded: w.budget.crowded, Note: w.ledger.Note, Outbox: w.outbox,

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"paddock/api"
+	"paddock/internal/base/call"
 	"paddock/internal/base/clock"
 	"paddock/internal/base/crypt"
 	"paddock/internal/base/lease"
@@ -48,12 +50,20 @@ type State struct {
 	Settings settings.Settings
 	// Replayed is about how many bytes of log that took.
 	Replayed int64
+	// SchemaChanges are those in that log that belong in the audit log.
+	SchemaChanges []SchemaChange
 
 	source Source
 	key    *crypt.Key // until there is a DB, which then has it
 	clock  *clock.Clock
 	opened time.Time
 	booked lease.TXID // up to which the book is saved
+}
+
+// A SchemaChange is a commit that made one.
+type SchemaChange struct {
+	TXID lease.TXID
+	By   api.Author
 }
 
 // Open opens the source's checkpoint, and replays its log up to last. The caller closes the state's DB.
@@ -95,7 +105,7 @@ func (s *State) Key() *crypt.Key {
 // openRest takes the receipts and the settings from the head, and brings them up to the pages.
 func (s *State) openRest(ctx context.Context) (err error) {
 	head := s.source.Head
-	s.opened, s.booked, s.Replayed = time.Now(), head.TXID, 0
+	s.opened, s.booked, s.Replayed, s.SchemaChanges = time.Now(), head.TXID, 0, nil
 	if s.Settings, err = settings.Read(head.Settings); err != nil {
 		return err
 	}
@@ -175,7 +185,7 @@ func (s *State) Advance(ctx context.Context, last lease.TXID) error {
 	return s.replayRest(ctx, noted, last)
 }
 
-// note takes a record's receipt and settings.
+// note takes a record's receipt and settings, and any change of schema.
 func (s *State) note(txid lease.TXID, r record.Record) {
 	s.Replayed += int64(len(r.Change) + r.Receipt.Size())
 	if r.Settings != nil {
@@ -183,6 +193,13 @@ func (s *State) note(txid lease.TXID, r record.Record) {
 		s.Settings = *r.Settings
 	}
 	s.Book.Add(txid, r.Receipt, s.Now())
+	if len(r.Change) == 0 {
+		return
+	}
+	if author := pages.ChangeAuthor(r.Change); call.ChangedSchema(author) {
+		by, _ := call.ReadAuthor(author) // the change is recorded, whoever made it
+		s.SchemaChanges = append(s.SchemaChanges, SchemaChange{txid, by})
+	}
 }
 
 func (s *State) crowded() bool {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/clock"
 	"paddock/internal/base/loan"
@@ -26,8 +25,8 @@ import (
 
 // Config is what a Host needs.
 type Config struct {
-	// AuditSchema, if set, comes before a commit that changes a schema, and may refuse it. Its result takes the HTTP status of the outcome.
-	AuditSchema func(api.AuditEvent) (end func(status int), _ error)
+	// Audit may be nil.
+	Audit SchemaAudit
 
 	Node      string
 	Storage   storage.Storage

@@ -177,6 +177,7 @@ func (t *tenant) read(ctx context.Context) error {
 		d.db.Close()
 		return err
 	}
+	t.auditInherited(state.SchemaChanges)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	d.sql = t.host.cfg.Engine.Open(t.name, t.id, d.db, settings.EngineLimits(*t.defaults()))

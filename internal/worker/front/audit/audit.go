@@ -155,7 +155,7 @@ func limitOf(e api.AuditEvent) int {
 	switch {
 	case e.Status == http.StatusUnauthorized || e.Status == http.StatusForbidden:
 		return maxRefusals
-	case e.Action == "SQL" || strings.HasPrefix(e.Action, "SQL "): // the second is of a read-only name
+	case e.Action == schemaAction, e.Action == "SQL", strings.HasPrefix(e.Action, "SQL "): // the last is of a read-only name
 		return maxSQL
 	}
 	return maxCalls

@@ -133,6 +133,22 @@ func TestAllSQLThatRunsWithoutStorageIsListedAndTheRestIsRefused(t *testing.T) {
 	}
 }
 
+func TestChangesOfSchemaWithoutStorageTakeBoundedRoom(t *testing.T) {
+	r, random := newRig(t), rand.NewChaCha8([32]byte{})
+	r.down = true
+	names := make([]byte, 4<<10)
+	for ran := 0; ; ran++ {
+		_, _ = random.Read(names) // it never fails
+		end, err := r.logs[0].BeginSchema(api.AuditEvent{Token: "tenant:acme", Detail: fmt.Sprintf("%x", names)})
+		if err != nil {
+			return
+		}
+		if end(http.StatusOK); ran*2*len(names) > 3*maxBacklog {
+			t.Fatalf("the log has room after %d changes", ran)
+		}
+	}
+}
+
 func TestAnEventIsStoredOnceThoughTheAnswerIsLost(t *testing.T) {
 	r := newRig(t)
 	start, l := r.now, r.logs[0]
