@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"paddock/internal/base/rights"
+	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/worker/engine/enginetest"
 )
 
@@ -148,6 +149,7 @@ func (c oneCase) Cleanup(f func()) { c.rt.Cleanup(f) }
 // Two tenants differ only in what the token may not read, so it must get the same from both. What it is allowed must be
 // just what plain SQLite gives and does, and what it is refused must do nothing.
 func TestRandomStatementsShowAndChangeNothingForbidden(t *testing.T) {
+	devtest.Long(t)
 	e := newEngine(t)
 	var ran, refused int
 	rapid.Check(t, func(rt *rapid.T) {
@@ -177,13 +179,14 @@ func TestRandomStatementsShowAndChangeNothingForbidden(t *testing.T) {
 			if other := (&stream{tn: twin, rights: allowed}).run(sql).told(); got != other || strings.Contains(strings.ToLower(got), "secret") {
 				rt.Fatalf("with %s, %s gave %s and %s", texts, sql, strconv.Quote(got), strconv.Quote(other))
 			}
-			if strings.Contains(got, "the token lacks") {
+			switch {
+			case strings.Contains(got, "the token lacks"):
 				refused++
-			} else if namesShut.MatchString(sql) {
+			case namesShut.MatchString(sql):
 				if !strings.HasPrefix(got, "SQL") {
 					rt.Fatalf("with %s, %s gave %q", texts, sql, got)
 				}
-			} else {
+			default:
 				ran++
 				must(rt, plain.Agrees(sql, got))
 			}
