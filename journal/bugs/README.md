@@ -17,7 +17,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [replication](#replication) | 15 | 3 | 1 | 21 | 3 | 5 | 2 |
 | [storage](#storage) | 24 | 4 | 7 | 39 | 5 | 11 | 2 |
 | [cluster](#cluster) | 6 | 4 | 0 | 31 | 1 | 4 | 1 |
-| [access](#access) | 0 | 2 | 37 | 5 | 3 | 7 | 1 |
+| [access](#access) | 1 | 3 | 38 | 6 | 4 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 11 | 7 | 2 |
 | [clients](#clients) | 46 | 31 | 2 | 27 | 34 | 16 | 24 |
 | [operations](#operations) | 1 | 25 | 0 | 11 | 3 | 16 | 0 |
@@ -824,7 +824,9 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Severity | Bug |
 |---|---|
+| loss | [A change of schema outlived its audit event](schema-change-lost-from-audit-log.md) |
 | wrong | [The audit log drops admin and named SQL past 2,000 requests between uploads](audit-log-only-counts-past-its-bound.md) |
+| wrong | [A narrow token got around a check with `case_sensitive_like`](like-pragma-bends-constraints.md) |
 | wrong | [A query parameter that a call doesn't take was ignored](unknown-parameter-is-ignored.md) |
 | leak | [An administrative call ran on after its token had ended](admin-call-outlives-its-token.md) |
 | leak | [The audit log kept the values in a migration](audit-log-keeps-migration-values.md) |
@@ -863,14 +865,17 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | leak | [Timing could confirm a guess at the literals in a neighbour's full-text query](timing-confirms-a-full-text-query.md) |
 | leak | [A tenant could confirm a guess at another's SQL literals by timing](timing-confirms-anothers-literals.md) |
 | leak | [One worker's wrong clock let expired tokens write, and gave new ones the wrong life](token-expiry-trusts-one-clock.md) |
+| leak | [An undelete brought back an issuer's revoked tokens](undelete-revives-issuers-tokens.md) |
 | outage | [A worker that restarts while the stores are full refuses every token](full-stores-lock-out-restarted-workers.md) |
 | outage | [A cluster started on its id without `pdk-`, and had other keys](id-passes-without-its-prefix.md) |
 | outage | [At a worker that missed a rotation, neither admin token could accept the loss of stores](no-admin-token-accepts-loss-of-stores.md) |
 | outage | [Malformed requests with no token took the proxy past its memory](proxy-holds-refusals-without-bound.md) |
 | outage | [Running `restore-cluster` again ends the tokens that applications are using](restore-rerun-ends-kept-tokens.md) |
+| outage | [Changes of schema could take 400 MB of a worker's memory while storage was down](schema-events-fill-memory.md) |
 | refusal | [Idle connections keep the proxy from resending large requests](announced-bodies-take-the-proxys-room.md) |
 | refusal | [A long query's cursor ends with the token that a second `hello` has renewed](read-cursor-ends-despite-renewed-token.md) |
 | refusal | [A revocation fails while a later group of stores is down](revocation-needs-every-group.md) |
+| refusal | [`PRAGMA table_list` was refused to a narrow token](table-list-needs-rights.md) |
 | minor | [Requests that finished during a clean stop were missing from the audit log](audit-lost-on-sigterm.md) |
 | minor | [The audit log left out a statement that was the end of an earlier one](audit-omits-statement.md) |
 | minor | [The audit log didn't say which tenant a refused SQL request was for](audit-refusals-lack-tenant.md) |
