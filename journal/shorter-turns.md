@@ -48,7 +48,8 @@ So an exclusive turn can't be shorter than about 2.4 ms here, with a client that
 | **While others queue for the turn, its worker and proxy poll** for 0.6 ms after each answer. The baton has a sign for that, so it passes any way that an answer takes | A trip within the zone fell from 500 µs to 390 with the worker polling, and to 210 with both, on a crowded machine. One tenant went from 140 transactions a second to 147 and 182 |
 | **A forwarded commit's two fsyncs always overlap.** A quiet writer used to send the record with the answer, [to save a packet](packets.md) | The wait at the borrower fell from 450 µs to 30, for two transactions in three on a quiet worker. A mechanism went |
 | A copy takes records as they arrive while a loan is on its way, and so during their fsync | Not timed alone. In one trace, a loan had waited 650 µs for thirteen records |
-| Callers tell zones by the shortest round trip of 10 to 20 s | Not timed alone. The old estimate rose with load, and then sent a lent transaction past its borrower, which took 11 ms for that turn. With equal trips everywhere, it had made 28,000 offers in five minutes |
+| Callers tell zones by the shortest round trip of a connection | Not timed alone. The old estimate rose with load, and then sent a lent transaction past its borrower, which took 11 ms for that turn. With equal trips everywhere, it had made 28,000 offers in five minutes |
+| A standby makes no offer while it is overloaded, or after most of its loans were recalled | Not timed. With the shortest trip of only the last 10 to 20 s, an overloaded fleet with equal trips still made 32,000 offers in 25 s, and four loans in five were recalled |
 
 The first three together were timed on the idle machine, in turn with the build before:
 

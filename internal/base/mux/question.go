@@ -101,7 +101,7 @@ func (c *Client) unlockAndFlush() {
 	c.conn.Flush()
 }
 
-// RoundTrip returns the least time that the worker has lately taken to answer. It isn't known until that has been measured, nor while the worker is late.
+// RoundTrip returns the least time that the worker has taken to answer. It isn't known until that has been measured, nor while the worker is late.
 func (c *Client) RoundTrip(at time.Time) (_ time.Duration, known bool) {
 	if !c.Timed || c.retired.Load() {
 		return 0, false
@@ -178,8 +178,8 @@ func (c *Client) hear(verdict frame, now time.Duration) error {
 		nearest := cmp.Or(time.Duration(c.nearest.Load()), took)
 		c.nearest.Store(int64(min(took, nearest+(took-nearest)/16)))
 		c.usual += (took - c.usual) / 16
-		if c.floor.add(took, now); c.floor.known() {
-			c.least.Store(int64(max(c.floor.get(), 1)))
+		if c.floor.add(took); c.floor.known() {
+			c.least.Store(int64(max(c.floor.least, 1)))
 		}
 	}
 	if c.measuring = c.measuring && !c.floor.known(); c.measuring && len(c.questions) == 0 {

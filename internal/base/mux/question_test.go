@@ -76,11 +76,8 @@ func TestARoundTripIsNotLengthenedByLoad(t *testing.T) {
 		}
 		synctest.Wait()
 		delay.Store(int64(5 * time.Millisecond))
-		if got := after(spanLength); got != time.Millisecond {
+		if got := after(time.Minute); got != time.Millisecond {
 			t.Errorf("under load, it is %v", got)
-		}
-		if got := after(3 * spanLength); got != 5*time.Millisecond {
-			t.Errorf("long after the way has changed, it is %v", got)
 		}
 	})
 }

@@ -50,9 +50,10 @@ type Borrower struct {
 	Config
 	offers [2][]byte // without the tenant's pages, and with them
 
-	mu    sync.Mutex
-	loans loan.Loans[*transaction]
-	open  int // loans whose writers may still need their returns
+	mu     sync.Mutex
+	loans  loan.Loans[*transaction]
+	record loan.Record
+	open   int // loans whose writers may still need their returns
 
 	lent, notLent, noCopy prometheus.Counter // of offers
 	answered              prometheus.Counter
@@ -86,12 +87,22 @@ func (b *Borrower) Start(ctx context.Context, req *call.Request, done func(call.
 		}
 	}
 	if (req.Borrow || req.SQL.Loan != 0) && !req.Grant.ReadOnly && level.Has(level.Fourth) {
-		if caller := req.Clock.Beside(readlease.ThisMachine()); caller.Known() {
+		if caller := req.Clock.Beside(readlease.ThisMachine()); caller.Known() && b.worthOffering() {
 			b.offer(ctx, req, loan.Ask{At: clock.Uptime(), Caller: caller}, done)
 			return
 		}
 	}
 	b.Router.Start(ctx, req, done)
+}
+
+// worthOffering says no where a loan, and the copy that an offer asks for, would only add to the load.
+func (b *Borrower) worthOffering() bool {
+	if b.Peers.Health().Overloaded() {
+		return false
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.record.Offers(clock.Uptime())
 }
 
 func (b *Borrower) find(id loan.ID) *transaction {
@@ -137,6 +148,7 @@ func (b *Borrower) offer(ctx context.Context, req *call.Request, ask loan.Ask, d
 func (b *Borrower) accept(tenant string, ask loan.Ask, l loan.Loan, grant call.Grant, route lease.Route) *transaction {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.record.Lent(clock.Uptime())
 	id := loan.ID{Tenant: tenant, Name: l.Name}
 	borrowed := b.loans.Accept(id, ask, l.Queued)
 	if borrowed == nil {
@@ -158,6 +170,7 @@ func (b *Borrower) recalled(in *peer.Request) error {
 	defer fault.Reach(fault.Replied)
 	b.mu.Lock()
 	borrowed, known := b.loans.Recall(id)
+	b.record.Recalled()
 	if !known {
 		b.newTransaction(id, borrowed)
 	}

@@ -279,3 +279,23 @@ func TestOnlyAWritingCallerWithAClockOfItsOwnIsOfferedFor(t *testing.T) {
 		t.Errorf("with no copy, the offer is %+v", r.rider.Offer)
 	}
 }
+
+func TestAStandbyWhoseLoansAreAllRecalledStopsOffering(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.borrow()
+	r.send("ROLLBACK")
+	r.tamper = func(l *loan.Loan) {
+		if _, err := Recall(r.Context(), r.peers, "standby", loan.ID{Tenant: tenant, Name: l.Name}); err != nil {
+			r.Error(err)
+		}
+	}
+	for range 1000 {
+		r.send("BEGIN IMMEDIATE")
+		if offered := r.rider.Offer.Node != ""; !offered {
+			return
+		}
+		r.send("ROLLBACK")
+	}
+	t.Error("it still offers")
+}
