@@ -36,6 +36,7 @@ type lentTransaction struct {
 	name, token      string
 	writer, borrower *devcluster.Node
 	baton            any
+	txid             string // of the last answer
 }
 
 func (s site) lend(name string) *lentTransaction { return s.lendUnder(name, "") }
@@ -73,7 +74,7 @@ func (x *lentTransaction) at(worker *devcluster.Node, sql ...string) api.Code {
 		return bodyOf[api.Error](reply).Code
 	}
 	answer := bodyOf[siteResults](reply)
-	x.baton = answer.Baton
+	x.baton, x.txid = answer.Baton, reply.header.Get(api.HeaderTXID)
 	for _, result := range answer.Results {
 		if result.Error != nil {
 			return result.Error.Code
@@ -117,6 +118,20 @@ func TestWhateverStopsATransactionStopsALentOne(t *testing.T) {
 				s.t.Error("it has committed")
 			}
 		})
+	}
+}
+
+// A fork leaves a receipt in its source's log, which needs no write turn.
+func TestALentTransactionsTxidKeepsUpWithRecordsThatTakeNoTurn(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1, SimulatedMachines: true})
+	for i := range 5 { // on a busy machine, a loan may end by itself first
+		x := s.lend(fmt.Sprint("acme", i))
+		s.admin("POST /v1/tenants/"+x.name+"/fork", fmt.Sprintf(`{"name": "copy%d"}`, i)).is(http.StatusCreated)
+		shown := fmt.Sprint(s.show(x.name).TXID)
+		if x.at(x.borrower, "SELECT 1") == "" && x.txid != shown {
+			t.Errorf("a statement got txid %s, after the tenant had shown %s", x.txid, shown)
+		}
 	}
 }
 

@@ -9,7 +9,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, not fixed |
 |---|---|---|---|---|---|---|---|
 | [sql](#sql) | 36 | 46 | 0 | 19 | 29 | 9 | 5 |
-| [transactions](#transactions) | 20 | 31 | 0 | 8 | 18 | 0 | 2 |
+| [transactions](#transactions) | 20 | 31 | 0 | 8 | 18 | 1 | 2 |
 | [migrations](#migrations) | 74 | 23 | 0 | 19 | 10 | 7 | 1 |
 | [imports](#imports) | 8 | 15 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 15 | 19 | 14 | 0 | 6 | 7 | 1 |
@@ -248,6 +248,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [`tenant sleep` fails the `COMMIT` of a short read-only transaction](sleep-loses-commit-of-reader-behind-proxy.md) |
 | refusal | [A lent transaction is lost when it draws a rowid, or selects a full-text table's hidden column](two-runs-of-a-statement-differ.md) |
 | refusal | [A write with no key that waited over a minute got KEY_EXPIRED](waiting-write-gets-key-expired.md) |
+| minor | [A lent transaction's statement names an earlier txid than a read before it](lent-transaction-names-earlier-txid.md) |
 
 ## migrations
 

@@ -97,9 +97,10 @@ func (d *data) settingsApplied() *Settings {
 }
 
 // note appends a record that holds only a receipt. It needs no write turn, so it neither waits for
-// an open transaction nor ends one.
+// an open transaction nor ends one. It recalls a loan, whose borrower would go on naming the txid before.
 func (d *data) note(ctx context.Context, r receipt.Receipt) (txid lease.TXID, err error) {
 	err = d.t.do(ctx, lifecycle.Append, func() (err error) {
+		defer d.sql.Recall()()
 		txid, err = d.append(record.Encode(record.Record{Receipt: r}, d.db.Key()), r, nil, d.db.Advance)
 		return err
 	})
