@@ -39,7 +39,8 @@ func (s site) awaitAudited(text string) {
 func TestACleanStopLosesNoAuditEvent(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, devcluster.Config{})
-	s.create("acme", "")
+	s.sql(s.create("acme", ""), "CREATE TABLE late(v)").gives("") // which has an event of its own, from its writer
+	s.admin("POST /v1/tenants/acme/sleep", "").is(http.StatusOK)
 	worker := s.Node("worker-0")
 	address := strings.TrimPrefix(worker.URL, "http://")
 	check := func(err error) {
@@ -53,7 +54,7 @@ func TestACleanStopLosesNoAuditEvent(t *testing.T) {
 	c, err := net.Dial("tcp", address)
 	check(err)
 	defer c.Close()
-	body, replies := statements(nil, "CREATE TABLE late(v)"), bufio.NewReader(c)
+	body, replies := statements(nil, "INSERT INTO late VALUES (1)"), bufio.NewReader(c)
 	fmt.Fprintf(c, "POST /db/acme/v3/pipeline HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n", s.AdminToken, len(body))
 	awaitStatus := func(want int) {
 		t.Helper()
@@ -76,5 +77,5 @@ func TestACleanStopLosesNoAuditEvent(t *testing.T) {
 	fmt.Fprint(c, body)
 	awaitStatus(http.StatusOK)
 	check(<-stopped)
-	s.awaitAudited("CREATE TABLE late")
+	s.awaitAudited("INSERT INTO late")
 }
