@@ -22,7 +22,7 @@ type Order struct {
 	Then    []string               `json:"then,omitempty"`    // more, with DryRun
 	// Group is the one that the tenant must be in. Its name may have passed to a tenant of another.
 	Group string `json:"group,omitempty"`
-	// Revision is that of the plan in which the order's names were found.
+	// Revision is that of the plan in which the order's names were found, or that a sweep follows. The writer must have heard of it.
 	Revision uint64 `json:"revision,omitempty"`
 }
 
@@ -45,7 +45,7 @@ func IsSweep(req *call.Request) bool {
 		return false
 	}
 	o, err := ReadOrder(req.Body)
-	return err == nil && reflect.DeepEqual(o, Order{Group: o.Group})
+	return err == nil && reflect.DeepEqual(o, Order{Group: o.Group, Revision: o.Revision})
 }
 
 // order has a tenant's writer carry out o.

@@ -67,8 +67,8 @@ func (f *Fleet) look(ctx context.Context, revision uint64, tenant string) ([]byt
 	return []byte{1}, nil
 }
 
-func (f *Fleet) wake(ctx context.Context, _ uint64, tenant string) ([]byte, error) {
-	if _, err := f.order(ctx, tenant, Order{}); api.CodeOf(err) != api.TenantNotFound {
+func (f *Fleet) wake(ctx context.Context, revision uint64, tenant string) ([]byte, error) {
+	if _, err := f.order(ctx, tenant, Order{Revision: revision}); api.CodeOf(err) != api.TenantNotFound {
 		return nil, err
 	}
 	return nil, nil // it was deleted since it was listed
