@@ -157,7 +157,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [Tags and legal holds](tags.md) | A group's tag is a time in the cluster record, which each tenant later seals as an image built on its last tag's |
 | [Deleted tenants](undelete.md) | Their files stay in place for the retention, and come back under a new id |
 | [Lists of leases](lease-lists.md) | Each worker lists a name in the bucket before it writes its head, which tells the status what is open and a backup what has changed |
-| [Shared chores](shared-chores.md) | One worker finds the janitor's work, and all do it. An idle one seldom writes |
+| [Shared chores](shared-chores.md) | One worker finds the janitor's work, and all do it. Why an idle one still notes its log |
 | [Backups](backups.md) | Copies of storage's own heads and files |
 | [A backup keeps what it had](backup-keeps-what-it-had.md) | A copy that isn't continued is set aside, and one audit says what is whole |
 | [Objects that a backup's place won't give](unreadable-backups.md) | Classes come from the listing, and refusals from reads of one byte, of which there are at most 100,000 until one fails |

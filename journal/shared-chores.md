@@ -22,9 +22,12 @@ At most 512 visits run at once on S3, for Amazon's rate of writes, and 32 on sto
 
 ## An idle cluster
 
-Each note of a log is two writes, since the worker's mark follows it. A worker with no replicas now notes every two minutes on S3, and at once when it gets one.
-A copy of its disk from those two minutes passes if the worker stops before that note is stored. To hold the first attach until then would have cost every wake of a quiet cluster 100 ms.
-To count any missing replica as lost after an idle note would have made a power cut at that moment need an operator. On stores nothing has changed, since their writes are free.
+Each note of a log is two writes, since the worker's mark follows it. The commit "Note an idle worker's log every two minutes on S3" had a worker with no replicas do that, and note at once when it got one.
+It was taken back, since [it could lose a commit](bugs/idle-workers-old-disk-passes.md): a copy of the disk from those two minutes passed if the worker stopped before that note was stored.
+
+To count no fsync until the note is stored would close that, but wasn't built. It would cost every wake of a quiet cluster about 100 ms, and have the others take that worker's disk for slow.
+If storage failed just then, the worker would have to choose between acknowledging nothing and the same loss. The notes cost about $5 a month for a worker.
+To count any missing replica as lost after an idle note would have made a power cut at that moment need an operator.
 
 The janitor's listings cost as much as writes, so it asks every 25 s while nothing is due. A minute would have broken the promise that a purge ends within one.
 
@@ -42,4 +45,4 @@ The janitor's listings cost as much as writes, so it asks every 25 s while nothi
 A visit to each of 20 million tenants every day takes 231 a second. By extrapolation that needs about 40 workers, and the limit of 512 visits at once allows little more. Only tenants that were active a week earlier are visited for expiry, so a group's tag is the larger job.
 A plan's progress is only in memory, so a new finder reads the first names again.
 
-In five idle minutes three workers made 29 writes and 12 listings, where they had made 366 and 60. That is 84,000 writes a month for each, against 1.05 million.
+In five idle minutes three workers made 12 listings, where they had made 60. With the rare notes they made 29 writes and not 366, which is 84,000 a month for each, against 1.05 million.

@@ -28,8 +28,6 @@ type Binding struct {
 	labelled bool // the directory names the storage; only a check uses it
 }
 
-const storesLocation = "stores"
-
 // UseStorage binds a worker to s, whose location is an S3 URL, or "" for stores. The caches are where
 // the worker keeps copies of what it read there.
 func (n *Node) UseStorage(s storage.Bindable, location string, caches ...string) (*Binding, error) {
@@ -52,7 +50,7 @@ func (n *Node) UseStorage(s storage.Bindable, location string, caches ...string)
 
 func (n *Node) newBinding(s storage.Bindable, location string, caches []string) (_ *Binding, err error) {
 	location, _, _ = strings.Cut(location, "?") // the endpoint may change
-	b := &Binding{node: n, storage: s, location: cmp.Or(strings.TrimSuffix(location, "/"), storesLocation)}
+	b := &Binding{node: n, storage: s, location: cmp.Or(strings.TrimSuffix(location, "/"), "stores")}
 	b.id, b.labelled = storage.ID(n.config.Cluster.Number), n.label.Storage != 0
 	// An old copy of a bucket has the bucket's identity, so only its location tells it apart.
 	var earlier string

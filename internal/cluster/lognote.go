@@ -9,7 +9,6 @@ import (
 
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/pulse"
 	"paddock/internal/storage"
 )
 
@@ -17,11 +16,8 @@ import (
 // can tell the two apart. A worker therefore notes in storage how far its log is on disk, in a head under [storage.LogNotePrefix].
 // No commit waits for that, and a note that is missing or late only lets a copy pass.
 
-const (
-	logNoteEvery = 5 * time.Second
-	// Where each write is paid for, a worker with no replicas notes only so often, and at once when it gets one.
-	idleNoteEvery, idleLookEvery = 2 * time.Minute, 50 * time.Millisecond
-)
+// logNoteEvery holds for an idle worker too, which may get a replica, acknowledge a commit and die before its next note.
+const logNoteEvery = 5 * time.Second
 
 // A Log is a worker's log, as far as its note concerns it.
 type Log interface {
@@ -31,8 +27,6 @@ type Log interface {
 	Check(ctx context.Context, noted uint64) error
 	// Grow lengthens the log beyond every copy that has been made of it, and returns its end once that is on disk.
 	Grow(ctx context.Context) (uint64, error)
-	// Idle says whether the worker has no replica.
-	Idle() bool
 }
 
 type logNote struct {
@@ -66,27 +60,10 @@ func (b *Binding) NoteLog(ctx context.Context, log Log) {
 	}
 	l := current()
 	var last lease.Head
-	keepNoting(ctx, log, b.location != storesLocation, func(offset uint64) bool {
-		last = b.noteLog(ctx, l, last, offset)
-		return last.Exists()
-	})
-}
-
-// keepNoting rests only once it has noted a log that has no replica, so that no copy with one passes for long.
-func keepNoting(ctx context.Context, log Log, paid bool, note func(offset uint64) (ok bool)) {
-	for ctx.Err() == nil {
-		idle := paid && log.Idle()
-		if offset, err := log.Grow(ctx); err != nil || !note(offset) || !idle {
-			ctxtime.Sleep(ctx, logNoteEvery)
-			continue
+	for running := true; running; running = ctxtime.Sleep(ctx, logNoteEvery) {
+		if offset, err := log.Grow(ctx); err == nil {
+			last = b.noteLog(ctx, l, last, offset)
 		}
-		resting, cancel := context.WithTimeout(ctx, idleNoteEvery)
-		for range pulse.Every(resting, idleLookEvery) {
-			if !log.Idle() {
-				break
-			}
-		}
-		cancel()
 	}
 }
 

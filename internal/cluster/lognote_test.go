@@ -1,49 +1,48 @@
+//go:build long
+
 package cluster
 
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 )
 
-type fakeLog struct {
-	Log
-	busy atomic.Bool
+// An idleLog has no replica. It grows only as often as the test lets it.
+type idleLog chan uint64
+
+func (idleLog) Branch() uint64                      { return 0 }
+func (idleLog) Check(context.Context, uint64) error { return nil }
+
+func (l idleLog) Grow(ctx context.Context) (uint64, error) {
+	select {
+	case end := <-l:
+		return end, nil
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
 }
 
-func (l *fakeLog) Grow(context.Context) (uint64, error) { return 1, nil }
-func (l *fakeLog) Idle() bool                           { return !l.busy.Load() }
-
-func TestOnlyAWorkerWithNoReplicasRestsBetweenPaidNotes(t *testing.T) {
-	for paid, idle := range map[bool]int32{true: 30, false: 720} {
-		synctest.Test(t, func(t *testing.T) {
-			var notes atomic.Int32
-			var failing atomic.Bool
-			var running sync.WaitGroup
-			defer running.Wait()
-			ctx, stop := context.WithCancel(t.Context())
-			defer stop()
-			log := new(fakeLog)
-			running.Go(func() { keepNoting(ctx, log, paid, func(uint64) bool { return notes.Add(1) > 0 && !failing.Load() }) })
-			time.Sleep(time.Second)
-			expect := func(what string, during time.Duration, least, most int32) {
-				notes.Store(0)
-				time.Sleep(during)
-				if n := notes.Load(); n < least || n > most {
-					t.Errorf("with paid = %v, %s has %d notes", paid, what, n)
-				}
-			}
-			expect("an idle hour", time.Hour, idle, idle)
-			if log.busy.Store(true); paid {
-				expect("the moment after the first replica", idleLookEvery+time.Millisecond, 1, 1)
-			}
-			expect("an hour with a replica", time.Hour, 720, 720)
-			log.busy.Store(false)
-			failing.Store(true)
-			expect("an hour in which the last replica's end can't be noted", time.Hour, 720, 720)
-		})
+// A worker may get a replica, acknowledge a commit and die before it can write to storage again. So its last note must be recent all along.
+func TestAnIdleWorkerKeepsNotingItsLogOnS3(t *testing.T) {
+	n := join(t, "a", t.TempDir())
+	b, err := n.UseStorage(unchecked{founded(t)}, "s3://books")
+	must(t, err)
+	var noting sync.WaitGroup
+	defer noting.Wait()
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	log := make(idleLog)
+	noting.Go(func() { b.NoteLog(ctx, log) })
+	for end := uint64(1); end <= 3; end++ {
+		select {
+		case log <- end:
+		case <-ctx.Done():
+			t.Fatalf("it made only %d notes in a minute, so a copy of that age would pass", end-1)
+		}
+	}
+	if noted, err := b.readNote(ctx, n.label); err != nil || noted < 2 {
+		t.Errorf("the note has %d: %v", noted, err)
 	}
 }

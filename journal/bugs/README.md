@@ -10,11 +10,11 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 |---|---|---|---|---|---|---|---|
 | [sql](#sql) | 36 | 46 | 0 | 19 | 29 | 9 | 5 |
 | [transactions](#transactions) | 20 | 31 | 0 | 8 | 18 | 1 | 2 |
-| [migrations](#migrations) | 74 | 23 | 0 | 19 | 10 | 7 | 1 |
+| [migrations](#migrations) | 74 | 23 | 0 | 19 | 10 | 8 | 1 |
 | [imports](#imports) | 8 | 15 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 15 | 19 | 14 | 0 | 6 | 7 | 1 |
 | [backups](#backups) | 45 | 33 | 2 | 22 | 14 | 10 | 0 |
-| [replication](#replication) | 15 | 3 | 1 | 21 | 3 | 5 | 2 |
+| [replication](#replication) | 16 | 3 | 1 | 21 | 3 | 5 | 2 |
 | [storage](#storage) | 24 | 4 | 7 | 39 | 5 | 11 | 2 |
 | [cluster](#cluster) | 6 | 4 | 0 | 31 | 1 | 4 | 1 |
 | [access](#access) | 1 | 3 | 38 | 6 | 4 | 7 | 1 |
@@ -387,6 +387,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [A `COMMIT` on a tenant that is behind says "run it again"](refused-commit-says-run-again.md) |
 | minor | [`restore-cluster` ends the snapshot's sweep of migrations before its tenants are there](restore-cluster-drops-sweep.md) |
 | minor | [Any change of the cluster record started a sweep's pass again](sweep-restarts-at-any-change.md) |
+| minor | [A sweep could end while a tenant was still behind](sweep-takes-answer-of-earlier-plan.md) |
 
 ## imports
 
@@ -631,6 +632,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [Damage earlier in a segment loses sound records that a takeover had counted](damage-before-a-record-loses-it.md) |
 | loss | [A record whose fsync had failed counted as on disk after the restart](failed-fsync-is-trusted-after-restart.md) |
 | loss | [A start that found its log damaged gave up the evidence before it had noted the damage](failed-start-forgets-log-damage.md) |
+| loss | [On S3, a two-minute-old copy of an idle worker's disk could pass for the real one](idle-workers-old-disk-passes.md) |
 | loss | [A failed fsync in the log's upkeep is put off](log-upkeep-hides-its-failure.md) |
 | loss | [A log's first segment could go missing unnoticed, and its tenants' commits with it](lost-first-segment-passes-unnoticed.md) |
 | loss | [Old copies of quiet workers passed for current, and a tenant lost every commit since its checkpoint](old-copies-of-quiet-workers-lose-commits.md) |

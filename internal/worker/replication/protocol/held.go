@@ -8,6 +8,3 @@ func (n *Node) Tenants() []string {
 	}
 	return names
 }
-
-// Idle says whether it has no replica.
-func (n *Node) Idle() bool { return len(n.replicas) == 0 }
