@@ -16,7 +16,7 @@ const bucketDir = "bucket"
 // savedPrefix is the same for all archives, since their workers remember where their storage is.
 const savedPrefix = "books"
 
-var bucketFolders = []string{"heads", "files", "due"}
+var bucketFolders = []string{"heads", "files", "due", "leases"}
 
 func newBucket(t *testing.T) (location string) { return s3test.Location(s3test.Start(t), savedPrefix) }
 
