@@ -26,6 +26,14 @@ Two more changes bound what a mild verdict costs, and weren't timed by themselve
 
 `paddock bench sick --fault noisy` has such a fleet of six. In one run of 45 s, nobody went out, no tenant moved, no transaction failed, and the longest wait was 152 ms. We didn't run the earlier build in it.
 
+## A worker that stays must shed
+
+In the next run on those machines, at 15,000 commits a second, one worker lost 55% of its time and had 7% idle, while others had 25 to 39%. Its process used 35% of its cores, and that was all that the balancer saw. So it gave nothing away, and in the course of the runs 38 orders gave it tenants.
+
+The balancer now counts stolen time as used, averaged over about 5 s. Such a worker takes nothing from 60% on, and from 80% on it sheds what would level it with the idlest. One order may move a tenth of its tenants, where the bound was 100. Only unit tests cover this, since pausing a process, as `bench sick` does, shows no stolen time.
+
+We didn't lower such a worker's fair share. Stolen time changes by the minute, and tenants would follow it even in an idle fleet.
+
 ## Wrong guesses
 
 - That the noise need only be looked at in a second in which the worker is over the limit. In the next quiet second, the evidence that it had gathered then convicted it by the usual rule. So the first two forms gained nothing.

@@ -83,6 +83,8 @@ type Load struct {
 	CPU        float64     `json:"cpu"`         // cores in use lately
 	CPUSeconds float64     `json:"cpu_seconds"` // since the process started
 	Cores      float64     `json:"cores"`       // that it may use
+
+	Stolen float64 `json:"stolen,omitempty" leveltest:"zero"` // how many of those cores the machine's host has taken lately
 }
 
 // A TenantLoad is one tenant's share of a [Load].
@@ -153,6 +155,7 @@ type loadMeter struct {
 
 	mu           sync.Mutex
 	older, newer cpuSample
+	stolen       float64 // a share of the machine
 }
 
 type cpuSample struct{ age, used time.Duration }
@@ -177,6 +180,7 @@ func (n *Node) tellLoad(r *peer.Request) error {
 	}
 	now := cpuSample{time.Since(processStart), time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
 	load.CPU, load.CPUSeconds, load.Cores = m.coresInUse(now), now.used.Seconds(), float64(threads.Cores())
+	load.Stolen = m.stolenShare() * load.Cores
 	return r.Reply(encode(load))
 }
 
@@ -197,4 +201,17 @@ func (m *loadMeter) coresInUse(now cpuSample) float64 {
 		m.older, m.newer = m.newer, now
 	}
 	return float64(now.used-m.older.used) / float64(max(now.age-m.older.age, 1))
+}
+
+// noteStolen is called every second, and averages over about five.
+func (m *loadMeter) noteStolen(share float64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.stolen += (share - m.stolen) / 5
+}
+
+func (m *loadMeter) stolenShare() float64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.stolen
 }

@@ -20,3 +20,22 @@ func TestCoresInUseIsAnAverageHoweverOftenItIsAsked(t *testing.T) {
 		t.Errorf("%v cores after five idle seconds", cores)
 	}
 }
+
+func TestStolenTimeIsAShareOfTheWholeMachineAndOneBadSecondCountsLittle(t *testing.T) {
+	var meter loadMeter
+	var before, now usage
+	now.machine.User, now.machine.Idle, now.machine.Steal = 3, 1, 4
+	meter.noteStolen(now.stolen(before))
+	if got := meter.stolenShare(); got > 0.15 {
+		t.Errorf("%v after a second", got)
+	}
+	for range 15 {
+		meter.noteStolen(now.stolen(before))
+	}
+	if got := meter.stolenShare(); got < 0.45 || got > 0.5 {
+		t.Errorf("%v after 16 seconds", got)
+	}
+	if got := before.stolen(before); got != 0 {
+		t.Errorf("%v on a machine that says nothing", got)
+	}
+}

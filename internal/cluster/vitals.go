@@ -61,6 +61,18 @@ func (u usage) machineBusy(before usage) float64 {
 	return busy / (busy + max(idle, 0))
 }
 
+// stolen returns the share of the machine's time that its host took.
+func (u usage) stolen(before usage) float64 {
+	all := func(s procfs.CPUStat) float64 {
+		return s.User + s.Nice + s.System + s.Idle + s.Iowait + s.IRQ + s.SoftIRQ + s.Steal
+	}
+	taken := u.machine.Steal - before.machine.Steal
+	if taken <= 0 {
+		return 0
+	}
+	return taken / max(all(u.machine)-all(before.machine), taken)
+}
+
 func (u usage) since(before usage) health.Vitals {
 	seconds := u.at.Sub(before.at).Seconds()
 	cores := (u.cpu - before.cpu).Seconds() / seconds
@@ -86,6 +98,7 @@ func (n *Node) takeVitals() {
 		if length := time.Since(before.at); length >= health.Window {
 			now := n.usage()
 			table.EndWindow(now.since(before), length)
+			n.loads.noteStolen(now.stolen(before))
 			before = now
 			n.judge(&judge)
 		}

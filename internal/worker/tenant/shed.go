@@ -73,14 +73,14 @@ func (t *tenant) hasWork() bool {
 	return t.life.State().Count(lifecycle.Operation) > 0 || d != nil && d.sql.Lasting()
 }
 
-// maxShed bounds the tenants that one call moves for their commits.
+// maxShed bounds the tenants that one call moves for their commits, unless a tenth of all is more.
 const maxShed = 100
 
 // choose picks from candidates, which are ranked by their commits.
 func choose(candidates []ranked, commitsPerS float64, tenants int) (chosen []*tenant) {
 	var rest []*tenant
 	for _, c := range candidates {
-		if c.score > 0 && c.score <= commitsPerS && len(chosen) < maxShed {
+		if c.score > 0 && c.score <= commitsPerS && len(chosen) < max(maxShed, len(candidates)/10) {
 			chosen, commitsPerS = append(chosen, c.t), commitsPerS-c.score
 		} else {
 			rest = append(rest, c.t)

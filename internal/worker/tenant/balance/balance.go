@@ -97,14 +97,19 @@ func (c Config) candidates(ctx context.Context) (workers []placement.Load) {
 	for _, m := range c.Node.View().Members {
 		load, answered := loads[m.Name]
 		if answered && eligible(m) && !peers.KnownLate(m.Name) && load.Unprotected == 0 && !load.Isolated && !load.Starting {
-			w := placement.Load{Name: m.Name, Domain: m.Domain, OpenTenants: load.OpenTenants, CommitsPerS: load.CommitsPerS, CPU: load.CPU, Cores: load.Cores, Drawn: load.Drawn}
-			for _, hot := range load.Hottest {
-				w.Hottest = append(w.Hottest, hot.CommitsPerS)
-			}
-			workers = append(workers, w)
+			workers = append(workers, candidate(m, load))
 		}
 	}
 	return workers
+}
+
+// candidate counts stolen time as used. A worker that gets only half of its cores would otherwise seem to have room, however full it is.
+func candidate(m cluster.Member, load cluster.Load) placement.Load {
+	w := placement.Load{Name: m.Name, Domain: m.Domain, OpenTenants: load.OpenTenants, CommitsPerS: load.CommitsPerS, CPU: load.CPU + load.Stolen, Cores: load.Cores, Drawn: load.Drawn}
+	for _, hot := range load.Hottest {
+		w.Hottest = append(w.Hottest, hot.CommitsPerS)
+	}
+	return w
 }
 
 func (c Config) issue(ctx context.Context, orders []placement.Order) {

@@ -33,3 +33,17 @@ func FuzzReadOrder(f *testing.F) {
 		}
 	})
 }
+
+func TestAWorkerWhoseCoresAreStolenShedsPartOfItsLoadAndIsGivenNone(t *testing.T) {
+	workers := []placement.Load{
+		candidate(cluster.Member{Name: "robbed"}, cluster.Load{OpenTenants: 2600, CommitsPerS: 1000, CPU: 2.8, Stolen: 4.4, Cores: 8}),
+		candidate(cluster.Member{Name: "a"}, cluster.Load{OpenTenants: 3700, CommitsPerS: 1400, CPU: 3.6, Stolen: 0.8, Cores: 8}),
+		candidate(cluster.Member{Name: "b"}, cluster.Load{OpenTenants: 3700, CommitsPerS: 1400, CPU: 3.6, Stolen: 0.8, Cores: 8}),
+	}
+	var planner placement.Planner
+	planner.Plan(workers)
+	orders := planner.Plan(workers)
+	if len(orders) != 1 || orders[0].From != "robbed" || orders[0].CommitsPerS < 100 || orders[0].CommitsPerS > 300 {
+		t.Errorf("ordered %+v", orders)
+	}
+}
