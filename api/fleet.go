@@ -30,6 +30,7 @@ type Node struct {
 	Role        string      `json:"role"`
 	State       string      `json:"state"`
 	Slow        string      `json:"slow,omitempty"`    // why it is far slower than its peers, if it is
+	Trouble     string      `json:"trouble,omitempty"` // why a store is catching up, if waiting won't end that
 	Version     string      `json:"version,omitempty"` // of its program, unless it is down
 	URL         string      `json:"url"`
 	Domain      string      `json:"domain"`

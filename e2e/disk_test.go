@@ -83,6 +83,31 @@ func TestASortThatWouldFillTheDiskIsRefused(t *testing.T) {
 	s.sql(s.token, "UPDATE t SET v = v + 1", "SELECT sum(v) FROM t").gives("40000")
 }
 
+func TestAFullStoreSaysSo(t *testing.T) {
+	devtest.Long(t)
+	s := startDiskSite(t)
+	for _, store := range s.Role("store") {
+		s.set(store.Name, fault.Plan{DiskFull: true})
+	}
+	await := func(want string, text func() string) {
+		t.Helper()
+		for start := time.Now(); !strings.Contains(text(), want); time.Sleep(100 * time.Millisecond) {
+			if time.Since(start) > time.Minute {
+				t.Fatalf("no %q in %s", want, text())
+			}
+		}
+	}
+	log := func() string { return s.Node("store-1").LogTail(200) }
+	s.awaitStatus(false, "Store store-1: its disk is full.")
+	await(`"trouble":"its disk is full"`, func() string { return string(s.admin("GET /v1/nodes", "").body) })
+	await("its disk is full", log)
+	for _, store := range s.Role("store") {
+		s.set(store.Name, fault.Plan{})
+	}
+	await("no longer so: its disk is full", log)
+	s.sql(s.create("other", ""), "SELECT 1").gives("1")
+}
+
 func TestAStartOnAFullDiskDropsTheCache(t *testing.T) {
 	s := startDiskSite(t)
 	worker := s.Node(s.writer)

@@ -28,6 +28,9 @@ and a start looks at those lengths: one `stat` for each 256 MiB. Below level 4 i
 
 A store of up to 256 MiB still reads everything first, since that takes a moment. A larger one counts while damage inside a pack may be undiscovered, as it always did between two scrubs.
 
+A review found two ways in which a cursor moved past something that the store lacked: [a returned head](bugs/returned-head-is-passed-over.md), and [a file with no sound copy](bugs/restored-packs-never-reach-a-peer.md).
+The model has neither pages nor damage. The full pass at each restart had hidden the second.
+
 ## Figures
 
 `go test ./internal/store -run xxx -bench Restart -benchtime Nx`: three stores in one process, with N heads and N files, of which one in 64 has any bytes. So the reading of files is left out, even at level 3.

@@ -102,6 +102,9 @@ On 12 quiet cores, old and new side by side, once each:
 Cold takeovers and reads of the past replay a log in the same way. They touch a fifth fewer pages, but at these sizes they fetch nearly all files, which grow with the database. Wakes replay nothing, and weren't timed.
 What is left is 750 bytes of log, 450 of index, and patches that are rewritten about five times. A fourth piece for each page would save some of that, for one more read.
 
+A review read the patch against `balance_nonroot`. A balance of one page is what SQLite itself does below a new root, and the patch only chooses it more often. Nodes share pages and never rebuild them from SQL, so releases may split differently.
+One run compared it with plain SQLite at all eight page sizes and three kinds of auto-vacuum, with overflowing keys, triggers, deletions and savepoints. The stock `sqlite3` found the same rows and sound files in all 24.
+
 ## Fewer files to merge
 
 The old rule kept at most eight files under 4 MiB. A busy tenant now writes 2 MB of patches at a time, which die within minutes, and merging them

@@ -39,6 +39,11 @@ func (conn *connection) nodeList() *cobra.Command {
 				}
 				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", n.Name, n.Role, n.State, n.Domain, load, cmp.Or(n.URL, "-"), cmp.Or(n.Version, "-"))
 			}
+			for _, n := range nodes {
+				if n.Trouble != "" {
+					fmt.Fprintf(w, "Store %s: %s. `paddock status` says what to do.\n", n.Name, n.Trouble)
+				}
+			}
 		})
 	})
 }

@@ -253,3 +253,35 @@ func TestALogIsKeptOnlyOnceTheLevelAllowsIt(t *testing.T) {
 		t.Errorf("at level 4 the store made %d full passes", passes)
 	}
 }
+
+// A store that has found no sound copy of a file moves its cursor past it, and so must hear of it again.
+func TestPacksThatAreBroughtBackReachAStoreThatCaughtUpWithoutThem(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	for _, when := range []string{"running", "stopped"} {
+		t.Run(when, func(t *testing.T) {
+			const tenants = 10
+			r := foundWide(t, first)
+			r.awaitCursors(first)
+			r.stop("c")
+			r.fill(0, tenants)
+			r.stop("a")
+			must(t, os.CopyFS(r.path("packs"), os.DirFS(r.path("a", "packs"))))
+			r.losePacks("a")
+			r.losePacks("b")
+			r.all(first, r.start)
+			r.await("the files to be given up", func() bool {
+				return strings.Contains(r.report("a").Trouble, "10 of its files") && strings.Contains(r.report("b").Trouble, "10 of its files") && r.report("c").Sure && r.report("c").Trouble == ""
+			})
+			r.stop("b") // or its repair would tell the third store
+			if when != "running" {
+				r.stop("a")
+			}
+			must(t, os.CopyFS(r.path("a", "packs"), os.DirFS(r.path("packs"))))
+			if when != "running" {
+				r.start("a")
+			}
+			r.await("the third store to have the files", func() bool { return r.largeFiles("c") >= tenants/2 })
+		})
+	}
+}

@@ -88,6 +88,7 @@ func (n *node) start(work *sync.WaitGroup) {
 		}
 	})
 	work.Go(n.probeDisk)
+	work.Go(n.logTroubles)
 	work.Go(n.keepRoster)
 	for _, l := range n.links {
 		work.Go(func() {
@@ -199,7 +200,11 @@ func (n *node) head(q *request) (storage.State, error) {
 	if err := cmp.Or(n.refuseEarlierMap(q.head), n.show(q.mark)); err != nil {
 		return storage.State{}, err
 	}
-	return n.heads.call(n.ctx, q.head)
+	state, err := n.heads.call(n.ctx, q.head)
+	if errors.Is(err, errUnavailable) && n.heads.table.Full() {
+		err = fmt.Errorf("%w: its disk is full", err)
+	}
+	return state, err
 }
 
 // fenced changes files if this store lets the caller's lease. It looks again afterwards: if the slot
@@ -289,7 +294,10 @@ func (n *node) read(q *request) ([]byte, error) {
 // fetch serves another store. It says that a file is missing only if it may.
 func (n *node) fetch(key string, mayDeny bool) ([]byte, error) {
 	data, err := n.disk.ReadFile(key, 0, disk.Whole)
-	n.files.noteDamage(key, err)
+	if n.files.noteDamage(key, err); errors.Is(err, disk.ErrDamaged) { // K5
+		n.disk.Relog(disk.Files, key)
+		_ = n.disk.Sync() // a failure fails the call
+	}
 	if errors.Is(err, storage.ErrNoFile) && !mayDeny {
 		return nil, fmt.Errorf("%w: it is catching up", errUnavailable)
 	}

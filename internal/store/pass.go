@@ -87,8 +87,12 @@ func (p *pass) takePage(q *query) error {
 	return err
 }
 
-// takeHeads merges the heads of a page of the log, and returns its files. The map comes before whatever the peer took under it.
+// takeHeads merges the heads of a page of the log, and returns its files. The map goes first, since a page names a key only at
+// its first entry, and the key's slot may have left and returned since.
 func (p *pass) takeHeads(rows []row) (files []row, _ error) {
+	if i := slices.IndexFunc(rows, func(r row) bool { return r.key == string(disk.Heads)+storage.SlotMapName }); i > 0 {
+		rows[0], rows[i] = rows[i], rows[0]
+	}
 	for _, r := range rows {
 		if key, isFile := strings.CutPrefix(r.key, string(disk.Files)); isFile {
 			if slices.Contains(p.files.links, p.peer) {
@@ -110,7 +114,7 @@ func (p *pass) takeHeads(rows []row) (files []row, _ error) {
 
 func (p *pass) takeFiles(rows []row) error {
 	var fetches errgroup.Group
-	place := p.heads.table.place.Load()
+	place := p.currentPlace() // or a file that it finds here could still be forgotten
 	for _, row := range rows {
 		theirs, err := disk.DecodeFileInfo(row.value)
 		switch {

@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
+	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/olddisk"
 	"paddock/internal/base/timing"
 	"paddock/internal/base/voting"
@@ -169,6 +171,23 @@ func (n *node) trouble() (what, remedy string) {
 		return lost, "Its log names each. Bring back a store's packs, or purge those tenants and restore them from a backup."
 	}
 	return "", ""
+}
+
+// logTroubles notes each trouble that won't pass by itself, as it begins and ends.
+func (n *node) logTroubles() {
+	var logged, loggedRemedy string
+	for ctxtime.Sleep(n.ctx, time.Second) {
+		what, remedy := n.trouble()
+		switch {
+		case remedy == loggedRemedy:
+			continue
+		case remedy != "":
+			n.Logger.Warn("its group can't count on this store: "+what, "remedy", remedy)
+		default:
+			n.Logger.Info("no longer so: " + logged)
+		}
+		logged, loggedRemedy = what, remedy
+	}
 }
 
 // lostFiles describes the files with no sound copy, if there are any: Paddock's own, or else the tenants'.

@@ -15,7 +15,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [tenants](#tenants) | 15 | 19 | 14 | 0 | 6 | 7 | 1 |
 | [backups](#backups) | 45 | 33 | 2 | 22 | 14 | 10 | 0 |
 | [replication](#replication) | 16 | 3 | 1 | 21 | 3 | 5 | 2 |
-| [storage](#storage) | 24 | 4 | 7 | 39 | 5 | 11 | 2 |
+| [storage](#storage) | 24 | 6 | 7 | 39 | 5 | 12 | 2 |
 | [cluster](#cluster) | 6 | 4 | 0 | 31 | 1 | 4 | 1 |
 | [access](#access) | 1 | 3 | 38 | 6 | 4 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 11 | 7 | 2 |
@@ -708,6 +708,8 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A reused key got the first answer, if the two bodies had one hash](key-reuse-passes-with-equal-hash.md) |
 | wrong | [A listing called a head settled that a later claim could miss](listing-settles-too-soon.md) |
 | wrong | [Listings and queries across tenants answered from an old copy of a later group](listing-shows-an-old-group.md) |
+| wrong | [Packs that were brought back never reached a store that had caught up without them](restored-packs-never-reach-a-peer.md) |
+| wrong | [A store passed over the head of a slot that had returned](returned-head-is-passed-over.md) |
 | wrong | [On a bucket that lists its keys out of order, listings missed tenants](unordered-bucket-hides-tenants.md) |
 | leak | [A store forgets a hole that it failed to punch, so purged bytes stay on its disk](failed-hole-is-forgotten.md) |
 | leak | [A thousand names that the janitor couldn't tidy stopped every purge](failing-names-starve-the-janitor.md) |
@@ -763,6 +765,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [A store's daily check could read the kernel's cache, and not its disk](daily-check-reads-the-cache.md) |
 | minor | [With storage down, a moment of slow disk gets a cached read refused](disk-hiccup-strands-request.md) |
 | minor | [The files of a large transaction that failed stay until the tenant is written again](failed-upload-stays.md) |
+| minor | [A full store logged nothing, and was listed as catching up](full-store-is-silent.md) |
 | minor | [An undelete that was killed left the janitor warning every 5 s](killed-undelete-leaves-janitor-warning.md) |
 | minor | [Moving a large transaction's pages between tables took quadratic time](large-commit-piles-up-pages.md) |
 | minor | [A mover that was paused leaves a file on one store](paused-mover-counts-on-dropped-copies.md) |

@@ -81,9 +81,12 @@ func (f *Fleet) Nodes(ctx context.Context) (list api.NodeList, _ error) {
 	}
 	loads := f.loads(ctx)
 	wg.Wait()
-	unfit := map[string]bool{}
+	unfit, troubles := map[string]bool{}, map[string]string{}
 	for _, node := range stores {
 		unfit[node.Name] = node.State == store.Misplaced || behind(node, stores, view)
+		if node.Remedy != "" {
+			troubles[node.Name] = node.Detail
+		}
 	}
 	members := slices.Clone(view.Members)
 	for _, name := range unannounced {
@@ -98,7 +101,7 @@ func (f *Fleet) Nodes(ctx context.Context) (list api.NodeList, _ error) {
 			m.State = cluster.CatchingUp
 		}
 		node := api.Node{
-			Name: m.Name, Role: string(m.Role), State: string(m.State), Slow: m.Slow, URL: m.URL, Domain: m.Domain, Version: load.Version,
+			Name: m.Name, Role: string(m.Role), State: string(m.State), Slow: m.Slow, Trouble: troubles[m.Name], URL: m.URL, Domain: m.Domain, Version: load.Version,
 			OpenTenants: load.OpenTenants, StandingBy: load.StandingBy, Repairing: load.Repairing, Moving: load.Moving,
 			CommitsPerS: load.CommitsPerS, P50MS: load.P50Ms, P99MS: load.P99Ms, CPUSeconds: load.CPUSeconds, CPUCores: load.CPU,
 		}
