@@ -46,15 +46,17 @@ func (r *rig) leased() (names []string) {
 	return names
 }
 
-func (r *rig) indexed() (rows int) {
-	m := r.known.Load()
-	for g, group := range m.Groups {
-		must(r, r.eachRow(r.Context(), group, query{table: disk.Leases, limit: pageRows, slots: m.Owned(g)}, func([]row, bool) bool {
-			rows++
+// indexed lists as a client does, since a group hears of its last slots a moment after the first group's map has them.
+func (r *rig) indexed() int {
+	all, err := gather(r.Context(), r.Client, func(ctx context.Context, group []string, owned []int) (keys []string, err error) {
+		err = r.eachRow(ctx, group, query{table: disk.Leases, limit: pageRows, slots: owned}, func(copies []row, _ bool) bool {
+			keys = append(keys, copies[0].key)
 			return true
-		}))
-	}
-	return rows
+		})
+		return keys, err
+	})
+	must(r, err)
+	return len(all)
 }
 
 func TestTheIndexComesToHoldOnlyOpenTenantsThroughAMoveAndALostDisk(t *testing.T) {
