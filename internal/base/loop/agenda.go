@@ -7,11 +7,8 @@ import "time"
 const (
 	// leastRound lets the reads of one page, which arrive together, share their answers' write.
 	leastRound = 150 * time.Microsecond
-	// longestRound is for how long jobs may run before the sockets are served again, unless the loop is far behind.
+	// longestRound is for how long jobs may run before the sockets are served again.
 	longestRound = time.Millisecond
-	// A loop that is far behind lets a round take one part in backlogShare of the wait, up to backlogRound. With many peers,
-	// each gets so few messages that shorter rounds would share no packets.
-	backlogShare, backlogRound = 8, 4 * time.Millisecond
 	// tightRound is the shortest of a process that has no cores to spare.
 	tightRound = longestRound / 2
 	// behindAfter is how long a job waits before no round is cut short any more.
@@ -67,15 +64,10 @@ func (a *agenda) next(now time.Duration, watched bool) Job {
 		a.passes++
 		return a.pop(&a.tasks, now)
 	case !a.jobs.empty():
-		a.roundEnd = now + a.roundAfter(a.jobs.waited(now))
+		a.roundEnd = now + min(max(a.jobs.waited(now)/2, a.shortestRound, leastRound), longestRound)
 		return a.pop(&a.jobs, now)
 	}
 	return nil
-}
-
-// roundAfter returns the length of a round whose first job has waited so long.
-func (a *agenda) roundAfter(waited time.Duration) time.Duration {
-	return max(min(max(waited/2, a.shortestRound, leastRound), longestRound), min(waited/backlogShare, backlogRound))
 }
 
 func (a *agenda) pop(q *queue, now time.Duration) Job {

@@ -30,7 +30,7 @@ func TestARoundGrowsWithTheQueueAndWithTheLoad(t *testing.T) {
 	}{
 		"no queue":                    {jobs: 2},
 		"a short queue":               {waited: 500 * time.Microsecond, jobs: 3},
-		"a long queue":                {waited: 8 * time.Millisecond, jobs: 11},
+		"a long queue":                {waited: time.Second, jobs: 11},
 		"few cores to spare":          {shortest: tightRound, jobs: 6},
 		"a commit":                    {waited: tightRound, hurried: true, jobs: 1},
 		"a commit behind others":      {waited: behindAfter, hurried: true, jobs: 6},
@@ -80,18 +80,5 @@ func TestARoundEndsWithItsWritesThoughAnotherRunnerLooksAtTheSockets(t *testing.
 	a.deferred = append(a.deferred, write)
 	if a.next(now, true) != write || a.next(now, true) != nil {
 		t.Error("the write was left out, or the sockets were looked at")
-	}
-}
-
-func TestRoundsGrowFurtherOnlyFarBehind(t *testing.T) {
-	const ms = time.Millisecond
-	for waited, length := range map[time.Duration]time.Duration{2 * ms: ms, 8 * ms: ms, 16 * ms: 2 * ms, 32 * ms: 4 * ms, time.Second: 4 * ms} {
-		a, now, job := new(agenda), time.Minute, NewTask(nil)
-		for range 3 {
-			a.jobs.push(job, now-waited)
-		}
-		if a.next(now, false) != job || a.next(now+length, false) != job || a.next(now+length+1, false) != lookAround {
-			t.Errorf("after a wait of %v, a round isn't %v long", waited, length)
-		}
 	}
 }
