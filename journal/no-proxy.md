@@ -65,3 +65,12 @@ The first five columns are `@libsql/client` and its Hrana client, which has no c
 | A third of the servers' CPU for a read of 2 MB went on writing the answer to the spool, and reading it back | An answer of any size is sent from memory while its tenant has a share of that. We didn't time it again |
 | `Scan` took a third of a Go cursor's time, by reflection | A value of the right type is assigned |
 | A small cursor takes twice as long as a read, and more through the proxy, since no shared connection carries it | Nothing. A cursor may stream without end, so it needs flow control for each call. To try it whole and send it again if it is long would run a slow sort twice |
+
+## A limit that we haven't explained
+
+With one writer of 8 or 16 cores on a machine of 32, three Go clients in one process made 2,900 to 3,900 commits a second, where proxies made 5,000 to 8,700. The writer was half idle.
+A trace of that process showed about 340 goroutines runnable while it used three of its 16 cores, and answers waited in its sockets. On twelve cores in all, the clients did fill a writer of 5 or 6.
+
+We first blamed the connection's mutex, and then BBR, since only connections on the loop had been given Reno. We changed both, and neither lifted the limit. This kernel packs threads onto few virtual cores, which is our next guess.
+
+With no zones, a busy Node.js process also borrowed for a fifth to two fifths of its requests. Its own queue is most of each round trip that it measures.

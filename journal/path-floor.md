@@ -72,3 +72,9 @@ We didn't time the last four apart. The start of a round still holds the mutex f
 - That allocations were worth cutting. The proxy has five small ones for a request, and the collector under 1%.
 - That the second runner's waits for packets were the added cost. Taking it out of the set saved nothing.
 - That a profile of a process shows what its sleeps cost. `perf` then sets a timer at each wake, which doubled that row. Sample the cores instead.
+
+## Longer rounds when far behind
+
+On [separate machines](gains-on-separate-machines.md), a saturated worker made 2,500 to 3,100 writes a second to its peers, where 0.5.0's made 1,500 to 2,200. Each link gets too few messages to share a round of 1 ms.
+The commit "Let rounds grow to 4 ms while the loop is far behind" tried an eighth of the wait, from 8 ms on. With six full workers on one machine it made 1% fewer commits, with an error of 2, and a transaction's median rose from 152 to 167 ms.
+So we took it back, though a real network may differ. The manual's figures were measured with it, which can affect only those that are flat out.

@@ -12,7 +12,7 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 PAGES = [HERE.parent.parent / "README.md", HERE.parent / "performance.md"]
-COLOURS = ["#1a7f5a", "#336791", "#a9b8b1"]
+COLOURS = {"Paddock,": "#1a7f5a", "Paddock": "#a9b8b1", "PostgreSQL": "#336791", "With": "#336791"}  # by first word
 WIDTH, MARGIN, BARS_FROM, LONGEST_BAR, LINE = 680, 16, 170, 490, 22
 
 
@@ -28,12 +28,13 @@ class Figures:
         for title, cells in self.rows.items():
             parts.append(f'<text x="{MARGIN}" y="{y + 13}" font-weight="bold">{escape(title)}</text>')
             scale = LONGEST_BAR / max(map(max, cells))
-            for i, (name, cell) in enumerate(zip(self.series, cells, strict=True)):
+            for name, cell in zip(self.series, cells, strict=True):
                 y += LINE
                 median, low, high = (round(BARS_FROM + value * scale) for value in cell)
+                colour = COLOURS[name.split()[0]]
                 parts += [
                     f'<text x="{MARGIN}" y="{y + 13}">{escape(name)}</text>',
-                    f'<path d="M{BARS_FROM} {y + 8}H{median}" stroke="{COLOURS[i]}" stroke-width="16"/>',
+                    f'<path d="M{BARS_FROM} {y + 8}H{median}" stroke="{colour}" stroke-width="16"/>',
                     f'<path d="M{low} {y + 4}v8m0 -4H{high}m0 -4v8" stroke="black"/>',
                     f'<text x="{BARS_FROM - 8}" y="{y + 13}" text-anchor="end">{cell[0]:,}</text>',
                 ]
