@@ -92,8 +92,11 @@ func (r *clientRig) command(dir string, env []string, argv ...string) {
 
 // TestStockClients runs unmodified libSQL clients, each with its writer killed in a transaction.
 func TestStockClients(t *testing.T) {
-	runStockClients(t, &clientRig{site: startSite(t, devcluster.Config{})})
+	runStockClients(t, &clientRig{site: startSite(t, devcluster.Config{WorkerArgs: keepTenants})})
 }
+
+// keepTenants leaves tenants on worker-1, which the clients' tests kill and pause so often that it would count as slow, and be emptied.
+var keepTenants = []string{"--balance=false"}
 
 func runStockClients(t *testing.T, rig *clientRig) {
 	for name, test := range map[string]func(*clientRig){

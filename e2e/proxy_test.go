@@ -22,7 +22,7 @@ import (
 // The proxy is told of one worker only, and learns of the writer.
 func TestStockClientsThroughTheProxy(t *testing.T) {
 	devtest.Long(t)
-	s := startSite(t, devcluster.Config{Coordinators: 1})
+	s := startSite(t, devcluster.Config{Coordinators: 1, WorkerArgs: keepTenants})
 	proxy, err := devcluster.StartProxy(t.Context(), devcluster.Config{Binary: devtest.Binary(t), Dir: s.Dir}, s.URLs()[:1], s.ProxyToken)
 	if err != nil {
 		t.Fatal(err)
