@@ -61,3 +61,7 @@ The phases are [as before](where-the-time-goes.md#method). A typical commit take
 - **Noise passed for zones.** In 25 s, proxies made 32,000 offers of loans that could gain nothing, and four fifths of the 9,100 loans were recalled.
 
 **A silent zone,** at 4,000 commits a second: the longest wait was 3.3 s, nothing was refused, and 40 open transactions had to be run again. After 3 s the p99 was within twice the calm one. When the zone returned, the longest wait was 3.7 s. All books were right in every run.
+
+## The third run
+
+**The question,** written before it: the balancer now counts stolen time as used, standbys offer no loans while they are overloaded, and rounds grow when work queues. Is the build now as good as 7a2a2621 at 15,000 commits a second?
