@@ -76,5 +76,5 @@ type Shredded struct {
 	// These are out of the shred's reach, and so is every export.
 	Forks       []string `json:"forks,omitempty"`
 	Silent      []string `json:"silent,omitempty"`       // workers and stores that didn't answer
-	PlainBefore bool     `json:"plain_before,omitempty"` // it was converted, so backups from before may have it in the clear
+	PlainBefore bool     `json:"plain_before,omitempty"` // it or its source was converted, so backups from before may have it in the clear
 }

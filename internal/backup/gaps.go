@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"paddock/internal/storage"
+	"paddock/internal/worker/keys"
 	"paddock/internal/worker/restore"
 )
 
@@ -102,6 +103,9 @@ func (src *source) hides(s *Snapshot, name string) bool {
 // checkWithout refuses to give up a name that the backup lacks, or a stretch that is sound.
 func (v *View) checkWithout(ctx context.Context, without []string) error {
 	for _, name := range without {
+		if _, _, isKey := keys.Split(name); isKey { // the workers give one up only if it is damaged
+			continue
+		}
 		if lost := v.stretchesOf(name); len(lost) > 0 {
 			if err := v.checkLost(ctx, lost[0]); err != nil {
 				return fmt.Errorf("can't leave out %s: %w", name, err)

@@ -18,6 +18,10 @@ type Encryption struct {
 	Rotated bool   `json:"rotated,omitempty"`
 	Round   uint64 `json:"round"`
 	Wrapped uint64 `json:"wrapped,omitempty"`
+	// Earlier has the group's other master keys that some key may still be under. Needing has the first few tenants
+	// of other groups that have one of those as their own, as the last rotation found them.
+	Earlier []string `json:"earlier,omitempty"`
+	Needing []string `json:"needing,omitempty"`
 
 	// Left is what the last pass over the tenants found, if Swept.
 	Left     api.EncryptionLeft `json:"left,omitzero"`
@@ -34,7 +38,22 @@ func (e Encryption) Equal(other Encryption) bool { return reflect.DeepEqual(e, o
 
 // Unswept returns the order as it is before any pass, since tenants and keys may have gone back.
 func (e Encryption) Unswept() Encryption {
-	return Encryption{KMS: e.KMS, Since: e.Since, Round: e.Round, Rotated: e.Rotated, HadPlain: e.HadPlain}
+	return Encryption{KMS: e.KMS, Since: e.Since, Round: e.Round, Rotated: e.Rotated, Earlier: e.Earlier, HadPlain: e.HadPlain}
+}
+
+// NextRound returns the round of an order that is given now.
+func (e Encryption) NextRound(now time.Time) uint64 {
+	return max(e.Round+1, uint64(max(now.Unix(), 0)))
+}
+
+// Under returns the order for another master key, or for the same again.
+func (e Encryption) Under(master string, round uint64) Encryption {
+	if e.Rotated = e.KMS != ""; e.Rotated {
+		e.Earlier = append(slices.Clone(e.Earlier), e.KMS)
+		e.Earlier = slices.DeleteFunc(e.Earlier, func(earlier string) bool { return earlier == master })
+	}
+	e.KMS, e.Round, e.Needing = master, round, nil
+	return e
 }
 
 // KeyChanges tells workers and backups which wrapped keys to read again. A new key is no change.

@@ -24,7 +24,7 @@ type Origin struct {
 	// From and FromKey are of the tenant that it is a fork of. It gets that one's own master key, so that its customer can deny both.
 	From    string
 	FromKey crypt.KeyID
-	// Converted is as in [Record].
+	// Converted is as in [Record]. With a FromKey, that key's record decides it.
 	Converted bool
 }
 
@@ -42,6 +42,7 @@ func (r *Ring) Mint(ctx context.Context, tenant string, id lease.TenantID, o Ori
 		if source.Own || r.WrappingOf(o.Group, "").KMS == "" {
 			o.KMS = source.KMS
 		}
+		o.Converted = source.Converted
 	}
 	to := r.WrappingOf(o.Group, o.KMS)
 	if to.KMS == "" {
@@ -76,7 +77,7 @@ func (r *Ring) ForNew(ctx context.Context, name string, head lease.Head, from pr
 	if err != nil {
 		return crypt.KeyID{}, err
 	}
-	key, err := r.Mint(ctx, name, head.Tenant, Origin{Group: its.Group, KMS: from.KMS, From: from.Tenant, FromKey: from.Key})
+	key, err := r.Mint(ctx, name, head.Tenant, Origin{Group: its.Group, KMS: from.KMS, From: from.Tenant, FromKey: from.Key, Converted: from.Tenant != ""})
 	return key.ID(), err
 }
 
@@ -105,7 +106,7 @@ func (r *Ring) noteFork(ctx context.Context, source, fork string) error {
 // WrappingOf returns that of a key in a group, under the tenant's own master key unless that is "" or the group's.
 func (r *Ring) WrappingOf(group, own string) Wrapping {
 	g := r.cfg.Records.Current().Encryption[group]
-	if own != "" && own != g.KMS {
+	if own != "" && !kms.Same(own, g.KMS) {
 		return Wrapping{KMS: own, Own: true, Group: group}
 	}
 	return Wrapping{KMS: g.KMS, Group: group, Round: g.Round}
@@ -134,7 +135,7 @@ func (r *Ring) rewrap(ctx context.Context, record Record, to Wrapping, why purpo
 	}
 	_, err = storage.Update(ctx, r.cfg.Storage, record.Name, func(_ lease.Number, head lease.Head) (lease.Head, error) {
 		now, err := Parse(record.Name, head)
-		if err != nil || now.Shredded || why == forRotation && (now.Own || now.Round > to.Round) {
+		if err != nil || now.Shredded || why == forRotation && (now.Round > to.Round || (now.Own || to.Own) && now.Wrapping != record.Wrapping) {
 			return head, err
 		}
 		next.At = r.after(now.At)

@@ -37,7 +37,7 @@ type Record struct {
 	Wrapped []byte `json:"wrapped,omitempty"`
 	// From is the name of the tenant that this one is a fork of.
 	From string `json:"from,omitempty"`
-	// Converted says that the tenant was stored in the clear before it had the key.
+	// Converted says that the tenant, or the one that it is a copy of, was stored in the clear before it had the key.
 	Converted bool `json:"converted,omitempty"`
 }
 
@@ -130,6 +130,7 @@ func read(ctx context.Context, s storage.Heads, name string) (Record, error) {
 }
 
 // Scan yields the records whose names have a prefix, shredded ones too. An error ends it.
+// Each wrapped key is settled, since an earlier master key may be destroyed on the strength of it.
 func Scan(ctx context.Context, s storage.Heads, prefix string) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		for page, err := range storage.Pages(ctx, s, storage.Query{Prefix: prefix, Limit: pageSize}) {
@@ -138,12 +139,26 @@ func Scan(ctx context.Context, s storage.Heads, prefix string) iter.Seq2[Record,
 				return
 			}
 			for _, e := range page.Entries {
-				if r, err := Parse(e.Name, e.Head); !yield(r, err) || err != nil {
+				if r, err := settled(ctx, s, e); !yield(r, err) || err != nil {
 					return
 				}
 			}
 		}
 	}
+}
+
+func settled(ctx context.Context, s storage.Heads, e storage.Entry) (Record, error) {
+	r, err := Parse(e.Name, e.Head)
+	if err != nil || !r.Live() || e.Doubt == storage.Settled {
+		return r, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callWait)
+	defer cancel()
+	head, err := storage.SettledHead(ctx, s, e.Name)
+	if err != nil {
+		return r, err
+	}
+	return Parse(e.Name, head)
 }
 
 const pageSize = 1000

@@ -279,3 +279,31 @@ func FuzzAnswer(f *testing.F) {
 		}
 	})
 }
+
+// loneListing lists one key as a single store has it, after a change that has failed.
+type loneListing struct {
+	storage.Storage
+	lone storage.Entry
+}
+
+func (l loneListing) List(ctx context.Context, q storage.Query) (storage.Page, error) {
+	page, err := l.Storage.List(ctx, q)
+	for i, e := range page.Entries {
+		if e.Name == l.lone.Name {
+			page.Entries[i] = l.lone
+		}
+	}
+	return page, err
+}
+
+func TestARotationCountsNoKeyThatOnlyOneStoreHasWrappedAgain(t *testing.T) {
+	w := newWorld(t)
+	key := w.mint("acme", Origin{})
+	w.order("next")
+	lone := w.stored("acme", key)
+	lone.Wrapping = w.ring("writer").WrappingOf("", "")
+	w.storage = loneListing{w.storage, storage.Entry{Name: lone.Name, Head: lone.Head(), Doubt: storage.Lone}}
+	if g, r := w.sweep(), w.stored("acme", key); g.Wrapped != g.Round || r.KMS != w.master("next") {
+		t.Errorf("the rotation is at %+v, and the key is under %s", g, r.KMS)
+	}
+}

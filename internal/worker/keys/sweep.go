@@ -18,6 +18,7 @@ import (
 	"paddock/internal/base/pace"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
+	"paddock/internal/worker/keys/kms"
 	"paddock/internal/worker/pages/pagefile"
 	"paddock/internal/worker/tenant/deleted"
 	"paddock/internal/worker/tenant/settings"
@@ -93,10 +94,11 @@ type sweep struct {
 	groups map[string]cluster.Encryption
 	work   errgroup.Group
 
-	mu     sync.Mutex
-	left   map[string]*api.EncryptionLeft
-	later  map[string]Wrapping // of a group's key that has a later round than the record, which has gone back
-	worked map[string]bool     // some of the group's tenants or keys were changed, so only the next pass knows what is left
+	mu      sync.Mutex
+	left    map[string]*api.EncryptionLeft
+	needing map[string][]string // for [cluster.Encryption.Needing]
+	later   map[string]Wrapping // of a group's key that has a later round than the record, which has gone back
+	worked  map[string]bool     // some of the group's tenants or keys were changed, so only the next pass knows what is left
 }
 
 // Sweep makes one pass, and says whether it has changed anything.
@@ -105,7 +107,7 @@ func (s *Sweeper) Sweep(ctx context.Context) (busy bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	p := &sweep{Sweeper: s, groups: s.due(record), left: map[string]*api.EncryptionLeft{}, later: map[string]Wrapping{}, worked: map[string]bool{}}
+	p := &sweep{Sweeper: s, groups: s.due(record), left: map[string]*api.EncryptionLeft{}, needing: map[string][]string{}, later: map[string]Wrapping{}, worked: map[string]bool{}}
 	p.work.SetLimit(min(max(sweptPerWorker*s.Ring.cfg.Workers(), fewestSwept), mostSwept))
 	for group := range p.groups {
 		p.left[group] = new(api.EncryptionLeft)
@@ -130,11 +132,12 @@ func (p *sweep) count(group, name string, which func(*api.EncryptionLeft) *int, 
 	if *which(left)++; trouble != nil {
 		left.Trouble = cmp.Or(left.Trouble, fmt.Sprintf("%s: %.300v", name, trouble))
 	}
-	if left.Examples = append(left.Examples, name); len(left.Examples) > 1 {
-		slices.Sort(left.Examples)
-		left.Examples = slices.Compact(left.Examples)
-		left.Examples = left.Examples[:min(len(left.Examples), mostExamples)]
-	}
+	left.Examples = withExample(left.Examples, name)
+}
+
+func withExample(names []string, name string) []string {
+	names = slices.Compact(slices.Sorted(slices.Values(append(names, name))))
+	return names[:min(len(names), mostExamples)]
 }
 
 func (p *sweep) noteWork(group string) {
@@ -155,24 +158,44 @@ func (p *sweep) rotate(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		g, due := p.groups[record.Group]
-		if !due || !record.Live() || record.Own {
-			continue
-		}
-		if record.Round > max(g.Round, p.later[record.Group].Round) {
-			p.later[record.Group] = record.Wrapping
-		}
-		if record.Round >= g.Round {
-			continue
-		}
-		p.work.Go(func() error {
-			if err := p.Ring.rewrap(ctx, record, Wrapping{KMS: g.KMS, Group: record.Group, Round: g.Round}, forRotation); err != nil {
-				p.count(record.Group, record.TenantName(), func(l *api.EncryptionLeft) *int { return &l.Keys }, err)
+		for group, g := range p.groups {
+			if record.Live() && g.Wrapped != g.Round {
+				p.rotateOne(ctx, group, g, record)
 			}
-			return nil
-		})
+		}
 	}
 	return nil
+}
+
+// rotateOne also looks at tenants' own master keys, since an operator may have given the group's to a tenant before the group, or to one outside it.
+func (p *sweep) rotateOne(ctx context.Context, group string, g cluster.Encryption, record Record) {
+	is := func(master string) bool { return kms.Same(master, record.KMS) }
+	to, member := Wrapping{KMS: g.KMS, Group: group, Round: g.Round}, record.Group == group
+	switch {
+	case !record.Own:
+		if member && record.Round > max(g.Round, p.later[group].Round) {
+			p.later[group] = record.Wrapping
+		}
+		if !member || record.Round >= g.Round {
+			return
+		}
+	case !is(g.KMS) && !slices.ContainsFunc(g.Earlier, is):
+		return
+	case member:
+	case !is(g.KMS):
+		p.needing[group] = withExample(p.needing[group], record.TenantName())
+		return
+	case g.Rotated: // only to the latest version of the same
+		to = record.Wrapping
+	default:
+		return
+	}
+	p.work.Go(func() error {
+		if err := p.Ring.rewrap(ctx, record, to, forRotation); err != nil {
+			p.count(group, record.TenantName(), func(l *api.EncryptionLeft) *int { return &l.Keys }, err)
+		}
+		return nil
+	})
 }
 
 // convert goes through the tenants. Once their heads show that a group has nothing plain, a second time looks at their files.
@@ -292,8 +315,13 @@ func (p *sweep) report(ctx context.Context, began time.Time) error {
 	now, changed := p.Ring.cfg.Clock.Now(), map[string]cluster.Encryption{}
 	for group, g := range p.groups {
 		next := after(g, *p.left[group], began, now)
+		if g.Wrapped != g.Round {
+			if next.Needing = p.needing[group]; next.Wrapped == g.Round && next.Needing == nil {
+				next.Earlier = nil
+			}
+		}
 		if later, found := p.later[group]; found { // the earlier master key may have been destroyed
-			next.KMS, next.Round, next.Rotated = later.KMS, later.Round, true
+			next = next.Under(later.KMS, later.Round)
 		}
 		if !next.Equal(g) {
 			changed[group] = next

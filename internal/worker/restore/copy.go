@@ -59,7 +59,10 @@ const (
 // restore copies a name, after its template. It tries a few times, since a busy tenant's lease may change meanwhile.
 func (c *copier) restore(ctx context.Context, f Found) (result outcome, err error) {
 	if storage.IsKey(f.Name) {
-		return copied, c.restoreKey(ctx, f.Name)
+		if err = c.restoreKey(ctx, f.Name); errors.Is(err, ErrDamaged) && c.from.givesUpKey(f.Name) {
+			err = nil
+		}
+		return copied, err
 	}
 	if f.Key != "" && !c.from.leavesOut(f) {
 		if err := c.restoreKey(ctx, f.Key); err != nil {

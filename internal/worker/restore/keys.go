@@ -5,8 +5,10 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"slices"
 
 	"paddock/internal/storage"
+	"paddock/internal/worker/keys"
 )
 
 // This file brings wrapped keys from their backup: each when it is first read, and all in the first share.
@@ -40,6 +42,11 @@ func (c *copier) restoreKey(ctx context.Context, name string) error {
 		_, err = storage.SettledHead(ctx, c.Storage, name)
 	}
 	return err
+}
+
+// givesUpKey says whether the operator has given up a key, by its own name or its tenant's. That counts only if it is damaged.
+func (s *source) givesUpKey(name string) bool {
+	return slices.Contains(s.Without, name) || slices.Contains(s.Without, keys.Record{Name: name}.TenantName())
 }
 
 // keysThenTemplates yields the names of the first share that follow after.

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -69,14 +70,13 @@ func (t *Tenants) EncryptGroup(ctx context.Context, name string, master api.Mast
 	}
 	if err := t.Fleet.update(ctx, func(r *cluster.Record) error {
 		g, now := r.Encryption[group], t.Pages.Clock().Now().UTC()
-		if g.Rotated = g.KMS != ""; !g.Rotated {
+		if g.KMS == "" {
 			g.Since = now
 		}
-		g.KMS, g.Round = master.KMS, max(g.Round+1, uint64(max(now.Unix(), 0)))
 		if r.Encryption == nil {
 			r.Encryption = map[string]cluster.Encryption{}
 		}
-		r.Encryption[group] = g
+		r.Encryption[group] = g.Under(master.KMS, g.NextRound(now))
 		r.KeyChanges.Note(storage.RecordName) // which is no tenant's, since no key has changed yet
 		return nil
 	}); err != nil {
@@ -104,7 +104,9 @@ func keyBackups(r *cluster.Record) []api.KeyBackup {
 
 func describeEncryption(r *cluster.Record, group string, now time.Time) api.GroupEncryption {
 	g := r.Encryption[group]
-	d := api.GroupEncryption{Group: migrate.GroupName(group), KMS: g.KMS, Counted: g.Swept, Left: g.Left, Rewrapping: g.Rotated && g.Wrapped != g.Round, ClearAt: g.ClearAt}
+	d := api.GroupEncryption{Group: migrate.GroupName(group), KMS: g.KMS, Counted: g.Swept, Left: g.Left, ClearAt: g.ClearAt}
+	rotating := g.Rotated && g.Wrapped != g.Round
+	d.Rewrapping = rotating || len(g.Needing) > 0
 	if g.KMS == "" {
 		d.Summary = fmt.Sprintf("The group %s isn't encrypted.", d.Group)
 		return d
@@ -119,7 +121,8 @@ func describeEncryption(r *cluster.Record, group string, now time.Time) api.Grou
 	say(g.Left.Plain > 0, "Tenants that are still to be converted: %d.", g.Left.Plain)
 	say(g.Left.History > 0, "Tenants with plain history, until the retention has passed: %d.", g.Left.History)
 	say(g.Left.Deleted > 0, "Deleted tenants that are plain, until they expire or are purged: %d.", g.Left.Deleted)
-	say(d.Rewrapping, "Its keys are being wrapped again, so keep the earlier master key.")
+	say(rotating, "Its keys are being wrapped again, so keep the earlier master key.")
+	say(len(g.Needing) > 0, "Tenants of other groups still have the earlier master key as their own, so keep it. Among them: %s.", strings.Join(g.Needing, ", "))
 	say(len(g.Left.Examples) > 0, "Among those that it waits for: %s.", strings.Join(g.Left.Examples, ", "))
 	say(g.Left.Trouble != "", "One failure was that of %s.", g.Left.Trouble)
 	say(g.ClearAt.After(now), "Storage has no plain copy left, and workers' disks will have none from %s.", g.ClearAt.Format(time.RFC3339))
@@ -192,11 +195,60 @@ func (t *Tenants) SetTenantKey(ctx context.Context, name string, master api.Mast
 		return d, api.Errorf(api.TenantNotFound, "%s was deleted meanwhile", name)
 	}
 	if to := t.Fleet.Ring.WrappingOf(record.Group, master.KMS); !converts || record.Wrapping != to {
+		if err := t.rewrapRelatives(ctx, record, master.KMS); err != nil {
+			return d, err
+		}
 		if err := cmp.Or(t.Fleet.Ring.Rewrap(ctx, record, to), t.noteKeyChange(ctx, name)); err != nil {
 			return d, err
 		}
 	}
 	return t.TenantKey(ctx, name)
+}
+
+// rewrapRelatives moves the keys that share a tenant's own master key: its forks', and those of the name's earlier tenants, which
+// old backups need. It comes before the tenant's own changes, so that a second try knows which master key that was.
+func (t *Tenants) rewrapRelatives(ctx context.Context, of keys.Record, master string) error {
+	if !of.Own {
+		return nil
+	}
+	names, err := t.forksOf(ctx, of.TenantName())
+	if err != nil {
+		return err
+	}
+	const atOnce = 16
+	all, err := parallel.TryMap(ctx, atOnce, append(names, of.TenantName()), t.keysOf)
+	relatives := slices.DeleteFunc(slices.Concat(all...), func(r keys.Record) bool { return r.Name == of.Name || !r.Own || !kms.Same(r.KMS, of.KMS) })
+	if err != nil || len(relatives) == 0 {
+		return err
+	}
+	err = parallel.Try(ctx, atOnce, relatives, func(ctx context.Context, r keys.Record) error {
+		err := t.Fleet.Ring.Rewrap(ctx, r, t.Fleet.Ring.WrappingOf(r.Group, master))
+		if errors.Is(err, kms.ErrRetired) || errors.Is(err, kms.ErrWrong) { // the earlier master key no longer opens it either
+			return nil
+		}
+		return err
+	})
+	return cmp.Or(err, t.noteKeyChange(ctx, ""))
+}
+
+// sweepAgain follows the making of a tenant. One that is plain in an encrypted group was begun before the order, and its sweep may have passed.
+func (t *Tenants) sweepAgain(ctx context.Context, made api.Tenant) error {
+	if made.Encryption != "" || t.Fleet == nil || len(t.Fleet.Records.Current().Encryption) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storageWait) // the tenant exists, even if its client has gone
+	defer cancel()
+	group, err := t.findGroup(ctx, made.Group)
+	if err != nil || t.Fleet.Records.Current().Encryption[group].KMS == "" {
+		return err
+	}
+	_, err = t.Fleet.Records.Update(ctx, func(r *cluster.Record) error {
+		g := r.Encryption[group].Unswept()
+		g.Round, g.HadPlain = g.NextRound(t.Pages.Clock().Now()), true // so that a pass which is under way doesn't count
+		r.Encryption[group] = g
+		return nil
+	})
+	return err
 }
 
 // prepareMaster comes before a tenant gets its own master key. If that is the cluster's first, workers begin to encrypt their temporary files.

@@ -21,7 +21,7 @@ import (
 // returns a new admin token, and ends every other token but those that the order keeps.
 func (f *Fleet) BeginRebuild(ctx context.Context, backup string, from api.Rebuild) (api.Token, error) {
 	for _, name := range from.Without {
-		if err := checkStored(name); err != nil && !restore.IsStretch(name) {
+		if err := checkStored(name); err != nil && !restore.IsStretch(name) && !storage.IsKey(name) {
 			return api.Token{}, err
 		}
 	}

@@ -88,6 +88,13 @@ func Parse(text string) (u URL, err error) {
 // Service is the same for the URLs whose calls go to one place.
 func (u URL) Service() string { return u.Scheme + "?" + u.options.Encode() }
 
+// Same says whether two URLs name one master key in the same way, whatever their rates.
+func Same(a, b string) bool {
+	u, uErr := Parse(a)
+	v, vErr := Parse(b)
+	return uErr == nil && vErr == nil && u.key == v.key && u.Service() == v.Service()
+}
+
 type service interface {
 	wrap(ctx context.Context, key string, secret []byte) ([]byte, error)
 	unwrap(ctx context.Context, key string, wrapped []byte) ([]byte, error)

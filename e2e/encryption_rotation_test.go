@@ -1,0 +1,131 @@
+package e2e
+
+import (
+	"crypto/rand"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"paddock/api"
+	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
+)
+
+// startFileSite starts a cluster whose master keys are files.
+func startFileSite(t *testing.T) vaultSite {
+	devtest.Long(t)
+	t.Parallel()
+	return fileSite(t)
+}
+
+func fileSite(t *testing.T) vaultSite {
+	s := startSite(t, devcluster.Config{Coordinators: 1, Workers: 2})
+	return vaultSite{site: s, cli: s.terminal()}
+}
+
+// masterFile returns the URL of a new master key, and a function that destroys it.
+func (s vaultSite) masterFile() (url string, destroy func()) {
+	path := filepath.Join(s.t.TempDir(), "master")
+	s.must(os.WriteFile(path, []byte(rand.Text()+rand.Text()), 0o600))
+	return "file://" + path, func() { s.must(os.Remove(path)) }
+}
+
+func (s vaultSite) backUp(args ...string) (snapshot string) {
+	return regexp.MustCompile(`Snapshot (\S+)`).FindStringSubmatch(s.cli.Prints("Snapshot", "backup run", args...))[1]
+}
+
+func TestAGroupsRotationCoversOrNamesEveryKeyUnderItsEarlierMasterKey(t *testing.T) {
+	s := startFileSite(t)
+	place := t.TempDir()
+	first, destroy := s.masterFile()
+	next, _ := s.masterFile()
+	s.sql(s.create("pilot", ""), "CREATE TABLE t(v)").gives("")
+	s.cli.Prints("its own master key", "tenant key set pilot", first)
+	s.cli.Prints("", "group encrypt default --kms", first)
+	s.backUp(place, "--keys", t.TempDir())
+	s.cli.Prints("", "group create drills")
+	s.cli.Prints("", "backup restore", place, "pilot", "--as", "drill", "--group", "drills")
+
+	s.cli.Prints("", "group encrypt default --kms", next)
+	s.awaitGroup("default", `still have the earlier master key as their own.*: drill\.`)
+	s.cli.Prints("", "tenant key set drill", next)
+	s.cli.Prints("", "group encrypt default --kms", next)
+	s.eventually("the rotation ends", func() bool {
+		return !bodyOf[api.GroupEncryption](s.admin("GET /v1/groups/default/encryption", "")).Rewrapping
+	})
+	s.backUp(place)
+	if said := s.cli.Prints("", "group encrypt default"); regexp.MustCompile("earlier master key").MatchString(said) {
+		t.Fatal(said)
+	}
+	destroy()
+	s.cli.Prints("is sound: 2 tenants", "backup check --pages", place)
+}
+
+func TestATenantsRotationCoversItsForksAndItsEarlierBackups(t *testing.T) {
+	s := startFileSite(t)
+	place := t.TempDir()
+	first, destroy := s.masterFile()
+	next, _ := s.masterFile()
+	other, _ := s.masterFile()
+	s.sql(s.create("acme", ""), "CREATE TABLE t(v)").gives("")
+	s.cli.Prints("", "tenant key set acme", first)
+	s.cli.Prints("", "tenant fork acme copy")
+	s.cli.Prints("", "tenant fork acme sold")
+	s.cli.Prints("", "tenant key set sold", other)
+	old := s.backUp(place, "--keys", t.TempDir())
+	s.cli.Prints("", "tenant delete copy")
+	s.cli.Prints("", "tenant delete acme")
+	s.cli.Prints("", "tenant undelete acme")
+
+	s.cli.Prints("", "tenant key set acme", next)
+	s.backUp(place)
+	destroy()
+	s.cli.Prints("is sound: 3 tenants", "backup check --pages", place, "--snapshot", old)
+	s.cli.Prints(regexp.QuoteMeta(other), "tenant key show sold")
+}
+
+func TestAShredSaysThatBackupsHaveAPlainTenantWhichWasBroughtBackEncrypted(t *testing.T) {
+	s := startFileSite(t)
+	master, _ := s.masterFile()
+	s.sql(s.create("acme", ""), "CREATE TABLE t(v)").gives("")
+	s.cli.Prints("", "tenant delete acme")
+	s.cli.Prints("", "group encrypt default --kms", master)
+	s.cli.Prints("", "tenant undelete acme")
+	s.cli.Prints("Forks from before it was encrypted, and backups", "tenant shred acme")
+}
+
+func TestARestoreCanGiveUpDamagedKeys(t *testing.T) {
+	s := startFileSite(t)
+	place, keyPlace := t.TempDir(), t.TempDir()
+	master, _ := s.masterFile()
+	s.cli.Prints("", "group encrypt default --kms", master)
+	for _, name := range []string{"sound", "damaged", "lost", "left"} {
+		s.sql(s.create(name, ""), "CREATE TABLE t(v)", "INSERT INTO t VALUES ('"+name+"')").gives("")
+	}
+	s.cli.Prints("", "tenant delete left")
+	s.backUp(place, "--keys", keyPlace)
+	s.Kill()
+	keyOf := func(name string) (path, record string) {
+		paths, _ := filepath.Glob(filepath.Join(keyPlace, "keys/*", name, "*"))
+		return paths[0], ".key." + name + "." + filepath.Base(paths[0])[:32]
+	}
+	damaged, _ := keyOf("damaged")
+	lost, _ := keyOf("lost")
+	left, leftKey := keyOf("left")
+	_, soundKey := keyOf("sound")
+	s.must(os.Truncate(damaged, 20))
+	s.must(os.Truncate(left, 20))
+	s.must(os.Remove(lost))
+	s.cli.Fails("can't bring back 2 of its names", "backup check", place)
+
+	next := fileSite(t)
+	restore, admin := devtest.StartRestore(t, next.cli.Env, place)
+	if err := restore.Wait(); err == nil {
+		t.Fatal("the restore noticed no damage")
+	}
+	next.cli.Env = append(next.cli.Env, "PADDOCK_TOKEN="+admin)
+	next.cli.Fails(regexp.QuoteMeta("all but 1 names")+".*\n.*"+leftKey, "backup restore-cluster", place, "--without", "damaged", "--without", "lost")
+	// A key that can be read is never given up.
+	next.cli.Prints("", "backup restore-cluster", place, "--without", leftKey, "--without", soundKey)
+}
