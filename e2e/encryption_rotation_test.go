@@ -2,12 +2,15 @@ package e2e
 
 import (
 	"crypto/rand"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
 	"testing"
+	"time"
 
 	"paddock/api"
+	"paddock/internal/base/crypt"
 	"paddock/internal/deploy/devcluster"
 	"paddock/internal/deploy/devcluster/devtest"
 )
@@ -128,4 +131,31 @@ func TestARestoreCanGiveUpDamagedKeys(t *testing.T) {
 	next.cli.Fails(regexp.QuoteMeta("all but 1 names")+".*\n.*"+leftKey, "backup restore-cluster", place, "--without", "damaged", "--without", "lost")
 	// A key that can be read is never given up.
 	next.cli.Prints("", "backup restore-cluster", place, "--without", leftKey, "--without", soundKey)
+}
+
+// After storage has gone back, the keys' place has keys that the cluster lacks, and old backups that they open.
+func TestAShredReachesTheNamesKeysThatOnlyTheirBackupHas(t *testing.T) {
+	s := startFileSite(t)
+	place, keyPlace := t.TempDir(), t.TempDir()
+	master, _ := s.masterFile()
+	s.cli.Prints("", "group encrypt default --kms", master)
+	s.create("acme", "")
+	s.create("acme-eu", "")
+	s.backUp(place, "--keys", keyPlace)
+	plant := func(name string, id crypt.KeyID, at time.Time) string {
+		paths, _ := filepath.Glob(filepath.Join(keyPlace, "keys/*", name, "*"))
+		path := filepath.Join(filepath.Dir(paths[0]), fmt.Sprintf("%s.%019d", id, at.UnixMicro()))
+		s.must(os.Link(paths[0], path))
+		return path
+	}
+	before, after := time.Now().Add(-time.Hour), time.Now().Add(time.Hour)
+	stays := map[string]bool{plant("acme", crypt.KeyID{1}, before): false, plant("acme", crypt.KeyID{2}, after): true, plant("acme-eu", crypt.KeyID{3}, before): true}
+
+	s.cli.Prints("", "tenant shred acme")
+	s.backUp(place)
+	for path, want := range stays {
+		if _, err := os.Stat(path); (err == nil) != want {
+			t.Errorf("%s should stay: %v, but: %v", path, want, err)
+		}
+	}
 }

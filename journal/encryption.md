@@ -61,7 +61,7 @@ It is now the time of the order, and a sweep that finds a key with a later round
 ## The keys' backup
 
 Snapshots of all keys, which expire after a day, would rewrite two million keys for each new tenant, or else lag behind the data. The place is instead a mirror with one object for each key, written before the first copy that needs it.
-It deletes only for a tombstone or a later wrapping, never because the cluster lacks a key. There are no old copies to expire.
+It deletes only for a shred or a later wrapping, never just because the cluster lacks a key. There are no old copies to expire.
 
 ## What it costs
 

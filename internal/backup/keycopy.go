@@ -163,7 +163,7 @@ func (c keyCopier) catchUp(ctx context.Context, last api.KeyBackup) (api.KeyBack
 	return note, nil
 }
 
-// compare copies what the place lacks of the keys of one name, or of all. It deletes none that the cluster lacks.
+// compare copies what the place lacks of the keys of one name, or of all. Only a shred deletes one that the cluster lacks.
 func (c keyCopier) compare(ctx context.Context, p keyPlace, tenant string) error {
 	held := map[uint64]uint64{} // for the hash of each record's name, the sum of its objects' hashes
 	for _, folder := range []string{keysFolder, shreddedFolder} {
@@ -195,6 +195,9 @@ func (c keyCopier) compare(ctx context.Context, p keyPlace, tenant string) error
 				continue
 			}
 			copying.Go(func() error {
+				if err == nil && r.Shredded {
+					err = c.shredLost(ctx, p, r)
+				}
 				if err == nil {
 					err = p.keep(ctx, r)
 				}
@@ -205,6 +208,27 @@ func (c keyCopier) compare(ctx context.Context, p keyPlace, tenant string) error
 			})
 		}
 	}
+}
+
+// shredLost extends a shred to the name's earlier keys that only the place has, since storage has gone back.
+// It comes before the place marks that shred as done.
+func (c keyCopier) shredLost(ctx context.Context, p keyPlace, shred keys.Record) error {
+	var earlier []keys.Record
+	err := p.List(ctx, tenantFolder(shred.TenantName()), func(object string, _ Tier) error {
+		name, whole := recordIn(object)
+		r := keys.Record{Name: name, At: shred.At}
+		if whole && r.TenantName() == shred.TenantName() && r.Fork() == "" && object < objectOf(r) {
+			r.Shredded = true
+			earlier = append(earlier, r)
+		}
+		return nil
+	})
+	for i := 0; i < len(earlier) && err == nil; i++ {
+		if _, err = get[api.Stored](ctx, c.cluster, "keys/"+url.PathEscape(earlier[i].Name)); api.CodeOf(err) == api.KeyDenied {
+			err = p.keep(ctx, earlier[i])
+		}
+	}
+	return err
 }
 
 // afterRun compares all keys after a full pass, and otherwise those that have changed since the last run.
