@@ -12,15 +12,15 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [transactions](#transactions) | 20 | 31 | 0 | 8 | 18 | 1 | 2 |
 | [migrations](#migrations) | 74 | 23 | 0 | 19 | 10 | 8 | 1 |
 | [imports](#imports) | 8 | 15 | 0 | 1 | 7 | 1 | 0 |
-| [tenants](#tenants) | 15 | 19 | 14 | 0 | 6 | 7 | 1 |
-| [backups](#backups) | 45 | 33 | 2 | 22 | 14 | 10 | 0 |
+| [tenants](#tenants) | 15 | 20 | 15 | 0 | 6 | 7 | 1 |
+| [backups](#backups) | 45 | 33 | 3 | 23 | 14 | 10 | 0 |
 | [replication](#replication) | 16 | 3 | 1 | 21 | 3 | 5 | 2 |
-| [storage](#storage) | 24 | 6 | 7 | 39 | 5 | 12 | 2 |
+| [storage](#storage) | 25 | 6 | 7 | 39 | 5 | 12 | 2 |
 | [cluster](#cluster) | 6 | 4 | 0 | 31 | 1 | 4 | 1 |
 | [access](#access) | 1 | 3 | 38 | 6 | 4 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 11 | 7 | 2 |
 | [clients](#clients) | 46 | 31 | 2 | 27 | 34 | 16 | 24 |
-| [operations](#operations) | 1 | 25 | 0 | 11 | 3 | 16 | 0 |
+| [operations](#operations) | 3 | 25 | 0 | 11 | 3 | 16 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 11 | 0 |
 
 ## sql
@@ -459,6 +459,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [The log of a rehearsal makes `tenant restore` skip the real tenants](restore-log-passes-for-another-cluster.md) |
 | wrong | [After a restore, a tenant whose schema cookie had wrapped kept its later schema](restore-wraps-schema-cookie.md) |
 | wrong | [A resumed fix said that it "was not started", though it had changed tenants](resumed-fix-says-not-started.md) |
+| wrong | [A shred didn't say that backups have an undeleted tenant in the clear](shred-silent-on-undeleted-plain-tenant.md) |
 | wrong | [A clock that is 0.9 s fast misdates commits](slightly-fast-clock-misdates-commits.md) |
 | wrong | [A slow listing showed an open tenant's old hold as current](slow-listing-shows-old-troubles.md) |
 | wrong | [The first attempt of a resent admin call landed late, and undid a newer call](stale-admin-resend.md) |
@@ -468,6 +469,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | leak | [A cold tenant keeps its history after the retention is lowered](cold-tenant-ignores-lower-retention.md) |
 | leak | [A cold tenant keeps the files of its expired history](cold-tenant-keeps-expired-history.md) |
 | leak | [A deleted tenant outlived a retention that was lowered](deleted-outlives-retention.md) |
+| leak | [A tenant that was being stored when its group was encrypted stayed plain for an hour](late-import-stays-plain.md) |
 | leak | [A purge leaves a tenant's value on the stores, in a migration's error](purge-keeps-value-in-migration-error.md) |
 | leak | [A purge left the late upload of an import that had failed and been repeated](purge-leaves-failed-imports-upload.md) |
 | leak | [A purge leaves the files that an interrupted `restore-cluster` stored under the name](purge-leaves-interrupted-restore.md) |
@@ -576,10 +578,12 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A snapshot paired a bad migration's rows with the amended plan](snapshot-pairs-bad-migration-with-amended-plan.md) |
 | leak | [A tenant that a backup missed was given its purged namesake's books](missed-tenant-keeps-purged-namesake.md) |
 | leak | [A prune could leave an erased tenant in the place without a word](prune-hides-what-it-kept.md) |
+| leak | [A shred missed the keys that storage had lost](shred-misses-keys-that-storage-lost.md) |
 | outage | [One archived file ends a tenant's backups for good](archived-file-ends-tenants-backups.md) |
 | outage | [A backup's program ignored the cluster's level](backup-ignored-the-level.md) |
 | outage | [A backup run started hundreds of checkpoints at once, and none finished](backup-run-floods-slow-storage.md) |
 | outage | [A damaged part of the index keeps a restore from ever ending](damaged-index-never-ends-a-restore.md) |
+| outage | [One damaged key kept a cluster's restore from ever finishing](damaged-key-blocks-a-restore.md) |
 | outage | [One damaged tenant stops every listing during a restore](damaged-tenant-stops-listings-in-a-restore.md) |
 | outage | [With continuous backups to two places, `upgrade finish` overlooked one on the earlier release](finish-overlooks-second-follower.md) |
 | outage | [A continuous backup copied a tenant that it couldn't finish again every 30 s](follower-recopies-missed-tenant-without-end.md) |
@@ -700,6 +704,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A group that is added again, after storage has gone back, replaces new commits with those that were given up](readded-group-brings-back-lost-history.md) |
 | loss | [After a restart of all workers, an old copy of a later group was served](restarted-fleet-serves-an-old-group.md) |
 | loss | [A later group that is put back to before a seal serves those slots for a moment](restored-group-serves-sealed-slots.md) |
+| loss | [A rotation counted a key that only one store had wrapped again](rotation-counts-unsettled-key.md) |
 | loss | [A look at a cold tenant let an old copy of its group pass](settled-head-hides-an-old-group.md) |
 | loss | [When S3 hung up, a page read as zeros, and the zeros were committed](storage-eof-reads-as-zeros.md) |
 | loss | [A full store that gets room during a publish takes a map that it should refuse](store-with-new-room-takes-unclaimed-map.md) |
@@ -1112,7 +1117,9 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Severity | Bug |
 |---|---|
+| loss | [A group's rotation left keys under the earlier master key, and didn't say so](group-rotation-skips-own-keys.md) |
 | loss | [A worker that woke from a pause ran abandoned calls, over later ones](paused-worker-runs-abandoned-restore.md) |
+| loss | [A tenant's rotation left its forks and its old backups under the earlier master key](tenant-rotation-skips-forks-and-old-backups.md) |
 | wrong | [A cancelled request runs again if its writer fails before it has answered](cancel-dies-with-its-writer.md) |
 | wrong | [A write that is reported as cancelled commits](cancelled-write-commits.md) |
 | wrong | [A cancelled write is sent again, and commits](cancelled-write-is-resent-and-commits.md) |
