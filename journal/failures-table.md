@@ -17,6 +17,8 @@ All nodes ran on one machine. "Crowded" is a machine of AMD EPYC cores that othe
 
 The crowded runs are from before the latest changes to standbys' copies, which leave quiet tenants cold and will lengthen a stampede. The capped zone's longest wait was for a late copy of a `BEGIN`, which now holds the turn for 250 ms and not 5 s.
 
+`bench month-end --cores 8` missed its rate target of 80% in three runs alone, with 79, 64 and 79%. Against the time of a report with one on each core, those are 87, 69 and 95%.
+
 On 12 real workers with 40,000 tenants and 4,000 commits a second, one silent zone gave a longest wait of 3.3 s and no refusal. 40 open transactions were lost, and its return took 3.7 s. Their hosts took 13 to 21% of their time.
 
 ## What wasn't built
