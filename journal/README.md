@@ -199,7 +199,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [The grown fleet](grown-fleet.md) | What an application's traffic meets on many real machines |
 | [Outside services](outside-services.md) | Keys, certificates and name servers each broke an assumption, and hedges cut a wake's tail on S3 |
 | [Where the time goes](where-the-time-goes.md) | Trips and queues, and not SQL. The write turn is the commits' tail, and gives way before the cores do |
-| [The gains on separate machines](gains-on-separate-machines.md) | Cures that pay on one quiet machine made a noisy fleet worse |
+| [The gains on separate machines](gains-on-separate-machines.md) | Cures that pay on one quiet machine made a noisy fleet worse, and a full worker still isn't relieved |
 | [A shared sweep of migrations](shared-sweep.md) | It goes as fast as the fleet can close tenants |
 | [The product's size, and its words](size.md) | The lines are features and not repetition, so 124,000 would cost two large ones |
 | [The simulation](simulation.md) | The deciding code runs from a seed |

@@ -65,3 +65,25 @@ The phases are [as before](where-the-time-goes.md#method). A typical commit take
 ## The third run
 
 **The question,** written before it: the balancer now counts stolen time as used, standbys offer no loans while they are overloaded, and rounds grow when work queues. Is the build now as good as 7a2a2621 at 15,000 commits a second?
+
+**It isn't.** Each build ran once, on fresh tenants, with 16 to 19% of the workers' time stolen. The bare program had a median of 6 to 9 ms, and a p99 of 33 to 38, for eleven of its twelve callers.
+The rounds that grow to 4 ms had been taken back by then, since they gained nothing on one machine, so we ran with and without them.
+
+| p50 and p99 in ms, at 15,000 | 7a2a2621 | 40691de9 | With longer rounds |
+|---|---|---|---|
+| A read | 17 and 1,065 | 14 and 3,572 | 16 and 3,768 |
+| A one-request commit | 38 and 942 | 28 and 3,703 | 29 and 3,834 |
+| An ORM's transaction | 154 and 6,357 | 119 and 5,964 | 127 and 5,898 |
+| Failed, of 3.6 million | 14,952 | 100,513 | 55,210 |
+| CPU for a request, in µs | 258 | 321 | 324 |
+| Writes to peers in 25 s | 0.42 million | 1.04 million | 1.07 million |
+
+Offers of loans fell to a quarter. Longer rounds saved no packets, so they stay out. Neither build serves this rate well on these machines.
+
+## What stands in the way
+
+**One full worker had 99% of the workers' refusals, and the balancer didn't relieve it.** It had the most requests of those that were starved. Its process used 49% of its cores, and 28% were stolen, which is just under the 80% at which the balancer sheds.
+But the machine was only 11% idle, since the kernel's work for the tunnels isn't the process's. Its jobs waited for 124,000 s in 25 s, where the next worker's waited for 3,500. Meanwhile another worker stood empty, since it had been called slow.
+
+So the balancer should go by the queue itself, or by the machine's idle time, and not by a sum of causes. And a request costs a quarter more CPU than in 7a2a2621, so a worker is full that much sooner.
+All of the target wasn't run, since a tenth doesn't yet go well on the machines that we can borrow.
