@@ -259,7 +259,7 @@ func TestWhatListsCost(t *testing.T) {
 			}
 		}
 		costs("an idle hour", 0, 0, func() { time.Sleep(time.Hour) })
-		costs("becoming a standby", lanes, 0, func() { p.hold(names...); time.Sleep(10 * time.Second) })
+		costs("becoming a standby", 3, 0, func() { p.hold(names...); time.Sleep(10 * time.Second) })
 		costs("staying one for an hour", 13, 0, func() { time.Sleep(time.Hour + time.Minute) })
 		costs("taking over", 0, 0, all(true))
 		costs("sleeping, and waking again", 0, 0, func() { all(false)(); p.hold(); time.Sleep(time.Minute); all(true)(); all(false)() })
