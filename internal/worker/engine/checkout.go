@@ -122,7 +122,7 @@ func (c *checkout) resume(b *baton.Baton, requests []sqlcall.Request) (*exchange
 func (c *checkout) take(s *stream, b *baton.Baton) {
 	x, vars := c.x, c.x.vars
 	if s.lateCopy = false; len(s.opener) > 0 {
-		x.engine.spent.add(xxh3.Hash(s.opener), 0)
+		x.engine.spent.add(xxh3.HashSeed(s.opener, x.db.serial), 0)
 	}
 	x.resume(s)
 	x.stream, x.vars, c.stored = s, vars, append(c.stored[:0], s.stored...)
@@ -235,7 +235,7 @@ func (c *checkout) needStream(opener []byte) (err error) {
 			id = uint64(x.req.tape.name)
 		}
 		if x.stream, err = x.db.streams.add(id, x.req.access(), opener); err == nil {
-			x.stream.lateCopy = len(opener) > 0 && !x.req.KeyedTransaction && x.engine.spent.has(xxh3.Hash(opener), 0)
+			x.stream.lateCopy = len(opener) > 0 && !x.req.KeyedTransaction && x.engine.spent.has(xxh3.HashSeed(opener, x.db.serial), 0)
 		}
 	}
 	return err
