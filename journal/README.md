@@ -42,7 +42,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [A failure's backlog](recovery.md) | For 10 s it is served oldest first, waits at the gates, and goes ahead of repairs |
 | [A noisy fleet](noisy-fleets.md) | Where all machines are slow now and then, one must be so for 2 minutes, and is emptied at a bounded rate |
 | [Where failures stand](failures-table.md) | Each fault's goal beside its latest figures, and what wasn't built |
-| [A lost zone, on S3](lost-zone-on-s3.md) | A failover takes one write, and workers find the bucket's rate by halving. Serving before any write wasn't built |
+| [A lost zone, on S3](lost-zone-on-s3.md) | Workers find the bucket's rate by halving. A failover in one write was taken back. Serving before any write wasn't built |
 | [Clocks](clocks.md) | Nothing expires except by a vote of several machines |
 | [The coordinator](coordinator.md) | It keeps membership alone, and can be rebuilt from nothing |
 | [Moves](moves.md) | An ordinary takeover, after warming the target |

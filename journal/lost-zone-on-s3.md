@@ -1,6 +1,6 @@
 # A lost zone, on S3
 
-**A failover takes one write in place of two, and workers keep to whatever rate the bucket gives them. That holds the waits to 5 s for about 20,000 open tenants. For 400,000 it doesn't.**
+**Workers keep to whatever rate the bucket gives them. A failover in one write held the waits to 5 s for about 20,000 open tenants, but it [could lose commits](bugs/one-write-failover-misses-old-bucket.md), and was taken back.** It is commit 39844b86, with its model. The rest of this entry describes that design, and only the table's second row is like today's.
 
 ## The problem
 

@@ -44,8 +44,8 @@ func (s intercepted) Publish(ctx context.Context, name string, head lease.Head, 
 	return s.around(ctx, Call{"publish", name, 0}, func(ctx context.Context) error { return s.inner.Publish(ctx, name, head, opts...) })
 }
 
-func (s intercepted) Reopen(ctx context.Context, name string, from lease.Version, head lease.Head) error {
-	return s.around(ctx, Call{"reopen", name, 0}, func(ctx context.Context) error { return s.inner.Reopen(ctx, name, from, head) })
+func (s intercepted) Reopen(ctx context.Context, name string, cold lease.Version, head lease.Head) error {
+	return s.around(ctx, Call{"reopen", name, 0}, func(ctx context.Context) error { return s.inner.Reopen(ctx, name, cold, head) })
 }
 
 func (s intercepted) List(ctx context.Context, q Query) (Page, error) {

@@ -2,7 +2,7 @@ package storage
 
 import "time"
 
-// A ReadOption says more about a [Heads.Read]. Storage may ignore it.
+// A ReadOption relaxes [Heads.Read]. Storage may ignore it.
 type ReadOption int
 
 const (
@@ -11,8 +11,6 @@ const (
 	Deferrable ReadOption = iota + 1
 	// MayBeStale allows an earlier state, but only one that is [State.Asleep]. That will do to find the number to claim.
 	MayBeStale
-	// AsClaim says that a failover may build on the head with no claim (T7). The check for old copies of storage then follows it, as it does a claim.
-	AsClaim
 )
 
 // A PublishOption says more about a [Heads.Publish]. Whatever wraps storage must pass it on.

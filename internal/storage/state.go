@@ -36,8 +36,8 @@ func (s State) Publish(head lease.Head) (State, bool) {
 }
 
 // Reopen returns the state after [Heads.Reopen], and whether that is allowed.
-func (s State) Reopen(from lease.Version, head lease.Head) (State, bool) {
-	free := s.Head.Version == from && s.Promised < head.Lease
+func (s State) Reopen(cold lease.Version, head lease.Head) (State, bool) {
+	free := s.Head.Version == cold && s.Promised < head.Lease
 	repeated := s.Head.Lease == head.Lease && !s.Head.Cold() && s.Head.Members[0] == head.Members[0]
 	if !free && !repeated && !fault.Off(fault.T7) {
 		return s, false

@@ -105,9 +105,9 @@ type Heads interface {
 	// the two heads. A head whose Publish has succeeded is settled: no later claim misses it.
 	Publish(ctx context.Context, name string, head lease.Head, opts ...PublishOption) error
 	// Reopen is Claim and Publish in one step, for a head with members. It succeeds only if the name's
-	// head has the version from and head.Lease is above the promised number, or if an earlier call with
+	// head has the version cold and head.Lease is above the promised number, or if an earlier call with
 	// the same writer has. Storage that needs two steps anyway returns [errors.ErrUnsupported].
-	Reopen(ctx context.Context, name string, from lease.Version, head lease.Head) error
+	Reopen(ctx context.Context, name string, cold lease.Version, head lease.Head) error
 
 	// List returns, in order, the names that match and have a head, tombstones included. Its cost goes by the limit alone.
 	List(ctx context.Context, q Query) (Page, error)

@@ -14,7 +14,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [imports](#imports) | 8 | 15 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 15 | 20 | 15 | 0 | 6 | 7 | 1 |
 | [backups](#backups) | 45 | 33 | 3 | 23 | 14 | 10 | 0 |
-| [replication](#replication) | 16 | 3 | 1 | 21 | 3 | 5 | 2 |
+| [replication](#replication) | 17 | 3 | 1 | 21 | 3 | 5 | 2 |
 | [storage](#storage) | 25 | 6 | 7 | 39 | 5 | 12 | 2 |
 | [cluster](#cluster) | 6 | 4 | 0 | 31 | 1 | 4 | 1 |
 | [access](#access) | 1 | 3 | 38 | 6 | 4 | 7 | 1 |
@@ -641,6 +641,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A log's first segment could go missing unnoticed, and its tenants' commits with it](lost-first-segment-passes-unnoticed.md) |
 | loss | [Old copies of quiet workers passed for current, and a tenant lost every commit since its checkpoint](old-copies-of-quiet-workers-lose-commits.md) |
 | loss | [Two workers' old copies passed after a standby was replaced, and lost commits that all three disks had](old-copies-pass-after-lease-change-and-drop-commits.md) |
+| loss | [A failover in one write could go on from an old copy of the bucket](one-write-failover-misses-old-bucket.md) |
 | loss | [Two workers that go back to recent copies of their disks lose commits unnoticed](recent-copies-lose-commits.md) |
 | loss | [`node remove` gave up a tenant's last copy without consent](remove-misses-emptied-member.md) |
 | loss | [A rewritten record lets a damaged replica pass for whole](rewritten-record-proves-damaged-replica.md) |

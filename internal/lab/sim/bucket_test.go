@@ -4,8 +4,6 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
-
-	"paddock/internal/base/level"
 )
 
 func onBucket(faults func(*world)) scenario {
@@ -14,10 +12,9 @@ func onBucket(faults func(*world)) scenario {
 	return scenario{script: &script{weather, faults}}
 }
 
-// The writer may be alive, and the heir or its standby may restart while their replicas have a number that nobody has claimed.
-func TestAFailoverWithNoClaimLosesNothingWhoeverInterruptsIt(t *testing.T) {
+// The writer may be alive, and the heir or its standby may restart meanwhile.
+func TestAFailoverOnABucketLosesNothingWhoeverInterruptsIt(t *testing.T) {
 	t.Parallel()
-	unclaimed := 0
 	for seed := range *seeds / 2 {
 		r, err := onBucket(func(w *world) {
 			w.withMembers(func(members []*worker) {
@@ -33,12 +30,9 @@ func TestAFailoverWithNoClaimLosesNothingWhoeverInterruptsIt(t *testing.T) {
 				}
 			})
 		}).run(seed, nil)
-		if unclaimed += r.Unclaimed; err != nil || r.Losses > 0 {
+		if err != nil || r.Losses > 0 {
 			t.Errorf("timing %d: %d losses, %v", seed, r.Losses, err)
 		}
-	}
-	if (unclaimed > 0) != level.Has(level.Fourth) {
-		t.Errorf("%d failovers went with no claim", unclaimed)
 	}
 }
 

@@ -31,7 +31,6 @@ type Result struct {
 	Relays, Delegations           int
 	Attempts                      int                         // by routers, with their questions of who writes
 	Pulls                         int                         // takeovers from a writer that crawls
-	Unclaimed                     int                         // failovers that went on with no claim (T7)
 	Swaps                         int                         // of a standby for a buddy
 	Losses                        int                         // tenants that lost commits, once the operator had accepted that
 	Returns                       int                         // of a directory that a tenant waited for

@@ -199,9 +199,6 @@ func (k *worker) Beat(to string, h health.Heartbeat) {
 // The host's methods run inside the node, so they put off whatever calls back into it.
 
 func (k *worker) Opened(t *protocol.Tenure) {
-	if t.Unclaimed() && t.Inherited() {
-		k.world.result.Unclaimed++
-	}
 	k.world.logf("%s opens %s under lease %d at txid %d", k.name, t.Tenant(), t.Head().Lease, t.Last())
 	k.world.result.Takeovers++
 	l := openLedger(k, t)

@@ -48,10 +48,10 @@ type guarded struct {
 	held  bool // the storage is [holdable]
 }
 
-// Read, where that takes another call, proves only that a head is missing. One that is there is a mere hint (S3), unless a failover will replace it.
+// Read, where that takes another call, proves only that a head is missing. One that is there is a mere hint (S3).
 func (s *guarded) Read(ctx context.Context, name string, opts ...storage.ReadOption) (storage.State, error) {
 	state, err := s.Storage.Read(ctx, name, opts...)
-	if err == nil && !s.held && (!state.Head.Exists() || !state.Head.Cold() && slices.Contains(opts, storage.AsClaim)) {
+	if err == nil && !s.held && !state.Head.Exists() {
 		err = s.guard.recheck(ctx, s.guard.prove(ctx, name))
 	}
 	return state, err
@@ -66,8 +66,8 @@ func (s *guarded) Publish(ctx context.Context, name string, head lease.Head, opt
 	return s.guard.leave(ctx, watermark.Mark{Name: name, Version: head.Version}, publish)
 }
 
-func (s *guarded) Reopen(ctx context.Context, name string, from lease.Version, head lease.Head) error {
-	return s.guard.leave(ctx, watermark.Mark{Name: name, Version: head.Version}, func() error { return s.Storage.Reopen(ctx, name, from, head) })
+func (s *guarded) Reopen(ctx context.Context, name string, cold lease.Version, head lease.Head) error {
+	return s.guard.leave(ctx, watermark.Mark{Name: name, Version: head.Version}, func() error { return s.Storage.Reopen(ctx, name, cold, head) })
 }
 
 func (s *guarded) around(ctx context.Context, call storage.Call, run func(context.Context) error) error {

@@ -181,8 +181,8 @@ func (s *Storage) Publish(ctx context.Context, name string, head lease.Head, _ .
 }
 
 // Reopen implements [storage.Storage].
-func (s *Storage) Reopen(ctx context.Context, name string, from lease.Version, head lease.Head) error {
-	return s.publish(ctx, name, func(old storage.State) (storage.State, bool) { return old.Reopen(from, head) })
+func (s *Storage) Reopen(ctx context.Context, name string, cold lease.Version, head lease.Head) error {
+	return s.publish(ctx, name, func(old storage.State) (storage.State, bool) { return old.Reopen(cold, head) })
 }
 
 func (s *Storage) publish(ctx context.Context, name string, rule func(storage.State) (storage.State, bool)) error {

@@ -82,7 +82,7 @@ func callStorage[T any](r *Replicator, tenant string, rank pace.Rank, call func(
 
 func (h heads) Read(tenant string, done func(storage.State, error)) {
 	callStorage(h.Replicator, tenant, pace.Wake, func(ctx context.Context) (storage.State, error) {
-		return h.cfg.Storage.Read(ctx, tenant, storage.Deferrable, storage.AsClaim)
+		return h.cfg.Storage.Read(ctx, tenant, storage.Deferrable)
 	}, done)
 }
 
@@ -107,8 +107,8 @@ func (h heads) Settle(tenant string, head lease.Head, done func(error)) {
 	h.write(tenant, func(ctx context.Context) error { return h.cfg.Storage.Publish(ctx, tenant, head, storage.Settling) }, done)
 }
 
-func (h heads) Reopen(tenant string, from lease.Version, head lease.Head, done func(error)) {
-	h.write(tenant, func(ctx context.Context) error { return h.cfg.Storage.Reopen(ctx, tenant, from, head) }, done)
+func (h heads) Reopen(tenant string, cold lease.Version, head lease.Head, done func(error)) {
+	h.write(tenant, func(ctx context.Context) error { return h.cfg.Storage.Reopen(ctx, tenant, cold, head) }, done)
 }
 
 func (h heads) write(tenant string, call func(context.Context) error, done func(error)) {

@@ -86,9 +86,9 @@ func (w watched) Publish(ctx context.Context, name string, head lease.Head, opts
 	return err
 }
 
-func (w watched) Reopen(ctx context.Context, name string, from lease.Version, head lease.Head) error {
+func (w watched) Reopen(ctx context.Context, name string, cold lease.Version, head lease.Head) error {
 	defer w.outbox.publish(name, head)()
-	return w.Storage.Reopen(ctx, name, from, head)
+	return w.Storage.Reopen(ctx, name, cold, head)
 }
 
 func (o *Outbox) publish(name string, head lease.Head) (done func()) {

@@ -63,7 +63,7 @@ type Heads interface {
 	Publish(tenant string, head lease.Head, done func(error))
 	// Settle is a Publish of a head that was read.
 	Settle(tenant string, head lease.Head, done func(error))
-	Reopen(tenant string, from lease.Version, head lease.Head, done func(error))
+	Reopen(tenant string, cold lease.Version, head lease.Head, done func(error))
 }
 
 // Host is the layer that runs tenants on top of their logs.

@@ -258,7 +258,7 @@ func (t *Tenure) publish() {
 	if !t.settled() && max(head.TXID, t.quorum()) < t.floor {
 		switch {
 		case len(t.standbys) > 0:
-		case t.doubted && !t.served, t.Unclaimed(): // storage has refused the checkpoint that it needs (C6), or it may store none (T7)
+		case t.doubted && !t.served: // C6: storage has refused the checkpoint that it needs
 			t.Stop()
 		default:
 			t.endChange(errBehind)

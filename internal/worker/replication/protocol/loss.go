@@ -8,7 +8,6 @@ import (
 
 	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/storage"
 )
 
@@ -73,23 +72,18 @@ func (n *Node) Trace(id lease.ReplicaID) (held, lost bool) {
 // known is the least that storage must know of a tenant, going by this worker's replicas.
 type known struct {
 	highest  lease.Number // of any replica
-	promised lease.Number // less than that if the replica may be of a takeover with no claim, which failed (T7)
+	promised lease.Number // less than that if the replica may be of a reopening that failed (T7)
 	settled  lease.Number
-	doubtful lease.TXID // the last record in such a replica
 }
 
 func (n *Node) known(t *tenant) (k known) {
 	for _, r := range t.replicas {
-		if r.lease > k.highest {
-			k.highest, k.promised, k.doubtful = r.lease, max(k.promised, r.lease-1), 0
-		}
+		k.highest, k.promised = r.lease, max(k.promised, r.lease-1)
 		if r.members != nil {
 			k.settled = r.lease
 		}
-		if !n.cfg.Reopens || r.members != nil || len(r.records) > 0 && !level.Has(level.Fourth) {
+		if !n.cfg.Reopens || r.members != nil || len(r.records) > 0 {
 			k.promised = r.lease
-		} else if len(r.records) > 0 {
-			k.doubtful = max(k.doubtful, r.last())
 		}
 	}
 	return k
@@ -98,10 +92,7 @@ func (n *Node) known(t *tenant) (k known) {
 // forgottenBy says whether storage has lost the head, or has gone back to an older state.
 func (k known) forgottenBy(promised lease.Number, head lease.Head) bool {
 	missing := k.highest > 0 && head.Lease == 0
-	// With no claim, a replica gets only the records of the lease before, and a cold head of that lease has them all.
-	// If that lease still has members, and a later one has served, they have dropped their replicas, and so T2 finds the loss.
-	unexplained := promised < k.highest && head.Cold() && k.doubtful > head.TXID
-	return (missing || unexplained || promised < k.promised || head.Lease < k.settled) && !fault.Off(fault.MissingHead)
+	return (missing || promised < k.promised || head.Lease < k.settled) && !fault.Off(fault.MissingHead)
 }
 
 // lost returns the members that have answered without their replicas, or may have had more than any log that is left.
@@ -125,10 +116,6 @@ func (k *takeover) lost() (members []lease.Member) {
 // member takes the operator's consent, so a lease that has lost only removed ones goes on.
 func (k *takeover) confirmLoss() {
 	n := k.node
-	if k.unclaimed { // only a claim can show that the head is still the last
-		k.abandon()
-		return
-	}
 	k.step = doubting
 	n.env.Heads.Read(k.tenant.name, func(state storage.State, err error) {
 		mayReturn := slices.ContainsFunc(k.lost(), func(m lease.Member) bool { return !n.fleet.removed[m.Node] })

@@ -205,7 +205,7 @@ func (n *Node) guess(t *tenant, nd need) lease.Number {
 		if t.tenure.doubted || slices.ContainsFunc(t.tenure.standbys, func(s *stream) bool { return s.lost }) {
 			return 0
 		}
-	case r.members == nil || r.orphaned || n.mayGoUnclaimed(t):
+	case r.members == nil || r.orphaned:
 		return 0
 	}
 	return r.lease + 1
@@ -246,8 +246,6 @@ func (k *takeover) decide(state storage.State) {
 		n.finish(k, n.jitter(min(n.now-t.rivalAt+TickInterval, timing.Heartbeat)))
 	case v == act && n.cfg.Reopens && state.Asleep() && len(t.replicas) == 0:
 		k.reopen(head)
-	case v == act && promised == head.Lease && n.mayGoUnclaimed(t) && t.newest().namedBy(head):
-		k.goUnclaimed(head)
 	case v == act:
 		k.prepare(max(promised, k.known.highest, t.claimed) + 1)
 	case t.tenure == nil && promised == head.Lease && (outdated || head.Deleted):
@@ -310,9 +308,6 @@ func (k *takeover) weigh(state storage.State) verdict {
 // yields says whether someone else has claimed the tenant so lately that they may still publish.
 func (k *takeover) yields(promised lease.Number, head lease.Head) bool {
 	n, t := k.node, k.tenant
-	if r := t.newest(); r != nil && r.writer != n.cfg.Name && !head.Cold() {
-		promised = max(promised, r.lease) // an attach shows a rival that has no claim (T7)
-	}
 	if promised == head.Lease || promised <= t.claimed {
 		return false
 	}

@@ -7,7 +7,6 @@ import (
 
 	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/base/readlease"
 	"paddock/internal/base/timing"
 	"paddock/internal/storage"
@@ -159,20 +158,6 @@ func (k *takeover) claimed(head lease.Head) {
 func (k *takeover) reopen(cold lease.Head) {
 	k.lease, k.head, k.unclaimed = cold.Lease+1, cold, true
 	k.choose()
-}
-
-// mayGoUnclaimed says whether to fail over in one write (T7). Only a standby's first try does, and only if the writer has failed.
-// A writer that runs would see no claim to give way to, and a lease with no standby needs a claim to store its checkpoint.
-func (n *Node) mayGoUnclaimed(t *tenant) bool {
-	r := t.newest()
-	return n.cfg.Reopens && level.Has(level.Fourth) && t.tenure == nil && t.loss == nil && r != nil && r.state == open && r.members != nil &&
-		max(t.claimed, t.contested) <= r.lease && n.down(r.writer) && len(n.pick(t.name, r.members, nil)) > 0
-}
-
-// goUnclaimed fences first. If its head then finds storage as it was read, nothing has happened that a claim would have stopped.
-func (k *takeover) goUnclaimed(head lease.Head) {
-	k.lease, k.tenant.claimed, k.unclaimed = head.Lease+1, head.Lease+1, true
-	k.claimed(head)
 }
 
 // wrote says whether head is one of this tenure's.

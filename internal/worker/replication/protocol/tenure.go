@@ -28,7 +28,7 @@ type Tenure struct {
 	leaseState
 
 	inherited bool          // the tenant was open when it began
-	reopens   lease.Version // of the head that its first is conditional on, if any (T7)
+	reopens   lease.Version // of the cold head that its first is conditional on, if any (T7)
 	served    bool          // some head of this tenure has been settled
 	committed lease.TXID    // meaningless until served
 	delegated lease.TXID    // the last whose answer a standby may show, though it wasn't yet committed (C8)
