@@ -49,7 +49,7 @@ func newSiteWith(t *testing.T, name string, s storage.Storage, outlast time.Dura
 		}
 		return run(ctx)
 	}))
-	at.await("a permit", func() bool { return n.term.permit.Load() != nil })
+	at.await("a permit and a first term", func() bool { return n.term.permit.Load() != nil && n.InTerm() })
 	return at
 }
 
