@@ -45,6 +45,7 @@ type Host struct {
 	standbys   *standby.Copies
 	ctx        context.Context // of work that goes on when its caller gives up
 	cancel     context.CancelFunc
+	surveying  sync.WaitGroup
 	started    time.Time
 	metrics    *metrics
 	slow       *slowlog.Log
@@ -123,7 +124,7 @@ func (h *Host) Attach(r *replication.Replicator) {
 	h.replicator = r
 	h.standbys = h.newStandbys()
 	go h.standbys.Run(h.ctx)
-	go h.surveyLoop()
+	h.surveying.Go(h.surveyLoop)
 }
 
 // Close drops every tenant as it is. To hand them over, call [Host.Drain] first.
@@ -132,6 +133,7 @@ func (h *Host) Close() {
 	for _, t := range h.all() {
 		h.Stopped(t.tenure)
 	}
+	h.surveying.Wait()
 }
 
 // SetFleet gives the workers that are known.
