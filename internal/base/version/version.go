@@ -7,7 +7,7 @@ import (
 )
 
 // number is that of the latest release. packaging/build reads this line.
-const number = "0.5.0"
+const number = "0.6.0"
 
 // release is set by packaging/build.
 var release string
