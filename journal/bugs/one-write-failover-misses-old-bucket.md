@@ -14,7 +14,7 @@ An independent reviewer (a model) found it by reading. It wasn't shown on the re
 
 Also, a delayed `Reopen` could write the very version that a mark asks for, and so make an old copy pass. The model had no old copies of storage, and so showed neither.
 
-**Fix.** Failovers claim first again, as in 0.5.0. To bring the single write back, a standby must store that it has a record beyond its attach, and `Reopen` must prove storage first.
-We didn't examine whether a cold tenant's `Reopen`, which 0.5.0 has too, can overwrite a mark's evidence in the same way.
+**Fix.** Failovers claim first again, as in 0.5.0. To bring the single write back, a standby must store that it has a record beyond its attach.
+A cold tenant's `Reopen` [could overwrite evidence too](wake-overwrites-evidence-of-old-bucket.md).
 
 **Test.** None is new, since the fix is a removal.

@@ -107,7 +107,7 @@ func (g *Guard) runHeld(ctx context.Context, run func(context.Context) error) er
 func (g *Guard) runProved(ctx context.Context, call storage.Call, run func(context.Context) error) (err error) {
 	// On an old copy it would replace a sound head with one whose files are missing, or delete the files of a sound one.
 	// It might overwrite the evidence too.
-	if call.Kind == "publish" || call.Kind == "delete_files" {
+	if writes(call) || call.Kind == "delete_files" {
 		err = g.prove(ctx, call.Name)
 	}
 	if err == nil {

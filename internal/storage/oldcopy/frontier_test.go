@@ -73,6 +73,28 @@ func TestAWorkerGoesByTheLastHeadsOfAnotherThatHasNotReachedStorage(t *testing.T
 	}
 }
 
+// The head may be all that another worker has to go by.
+func TestAWakeOnACopyDoesNotWriteTheHeadThatWouldExposeIt(t *testing.T) {
+	cold, woken := storagetest.Head(1, 1), storagetest.Head(2, 1)
+	cold.Members = nil
+	own, old := memory.New(), memory.New()
+	must(t, errors.Join(own.Publish(t.Context(), "acme", cold), old.Publish(t.Context(), "acme", cold)))
+	bucket := &struct{ storage.Storage }{own}
+	w := newFleet(t).open("a", t.TempDir(), bucket)
+	must(t, w.Storage().Reopen(t.Context(), "acme", cold.Version, woken))
+	enrolment := watermark.Mark{Name: w.Enrolment("b"), Version: cold.Version}
+	must(t, own.Publish(t.Context(), enrolment.Name, cold))
+	w.marks.Hear(map[int]watermark.Aged{0: {Mark: enrolment}}, w.cfg.Peers.Now())
+
+	bucket.Storage = old
+	if err := w.Storage().Reopen(t.Context(), "acme", cold.Version, woken); !errors.Is(err, storage.ErrWrongStorage) {
+		t.Errorf("the second wake gave %v", err)
+	}
+	if state, err := old.Read(t.Context(), "acme"); err != nil || state.Head.Version != cold.Version {
+		t.Errorf("the copy has %v: %v", state.Head.Version, err)
+	}
+}
+
 func TestAHeadThatIsSentAgainDisplacesNoOther(t *testing.T) {
 	w := newFleet(t).start("a", t.TempDir(), memory.New())
 	early, late := watermark.Mark{Name: "early"}, watermark.Mark{Name: "late"}
