@@ -102,6 +102,9 @@ func importQuery(how api.Import) string {
 	if how.AllowMissing {
 		query.Set("allow_missing", "true")
 	}
+	if how.FromBackup {
+		query.Set("from_backup", "true")
+	}
 	if how.Limits != (api.Limits{}) {
 		limits, _ := json.Marshal(how.Limits) // numbers and a boolean
 		query.Set("limits", string(limits))

@@ -159,7 +159,7 @@ tenant, as after an import: it needs new tokens, and its history starts again.`,
 		}
 		name := cmp.Or(*as, args[0])
 		metered, stop := showReading(cmd, "Restoring", tenant, tenant.Size)
-		how := api.Import{Has: has, Hold: has == "" || tenant.Held, MaxBytes: tenant.Size, Limits: tenant.Limits, AllowMissing: true}
+		how := api.Import{Has: has, Hold: has == "" || tenant.Held, MaxBytes: tenant.Size, Limits: tenant.Limits, AllowMissing: true, FromBackup: true}
 		how.Group, how.Branch = cmp.Or(*into, tenant.Group), tenant.Branch && has == ""
 		how.KMS, err = masterOfCopy(cmd.Context(), c, tenant, how.Group)
 		var t api.Tenant

@@ -11,11 +11,11 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [sql](#sql) | 36 | 46 | 0 | 19 | 29 | 9 | 5 |
 | [transactions](#transactions) | 20 | 31 | 0 | 8 | 18 | 1 | 2 |
 | [migrations](#migrations) | 74 | 23 | 0 | 19 | 10 | 8 | 1 |
-| [imports](#imports) | 8 | 15 | 0 | 1 | 7 | 1 | 0 |
+| [imports](#imports) | 8 | 16 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 15 | 20 | 15 | 0 | 6 | 7 | 1 |
 | [backups](#backups) | 45 | 33 | 3 | 23 | 14 | 10 | 0 |
 | [replication](#replication) | 17 | 3 | 1 | 21 | 3 | 5 | 2 |
-| [storage](#storage) | 25 | 6 | 7 | 39 | 5 | 12 | 2 |
+| [storage](#storage) | 26 | 6 | 7 | 39 | 5 | 12 | 2 |
 | [cluster](#cluster) | 6 | 4 | 0 | 31 | 1 | 4 | 1 |
 | [access](#access) | 1 | 3 | 38 | 6 | 4 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 11 | 7 | 2 |
@@ -414,6 +414,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A large import kept an index that disagreed with its table](large-import-keeps-wrong-index.md) |
 | wrong | [An import of over 256 MiB with an index on an unknown function was accepted](large-import-with-unknown-function.md) |
 | wrong | [A number that libSQL had stored as text wasn't found after an import](number-in-text-column-is-lost.md) |
+| wrong | [Restoring a backup gave a trigger Django's function in place of its application's](restore-declares-djangos-functions.md) |
 | wrong | [Scripts and queries read damaged UTF-16 as U+FFFD](script-keeps-damaged-utf16.md) |
 | wrong | [After the upgrade, a trigger's call of its application's function ran Django's](upgrade-gives-triggers-djangos-functions.md) |
 | outage | [A dump of one long line took 2.4 GB of a worker's memory](one-line-dump-fills-memory.md) |
@@ -711,6 +712,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A full store that gets room during a publish takes a map that it should refuse](store-with-new-room-takes-unclaimed-map.md) |
 | loss | [Two stores on empty directories serve on without confirmed writes](two-empty-stores-lose-writes.md) |
 | loss | [At the upgrade from 0.1.0, two stores on empty directories serve on without confirmed writes](upgrade-with-two-empty-stores.md) |
+| loss | [A wake wrote its head on an old copy of the bucket before it looked](wake-overwrites-evidence-of-old-bucket.md) |
 | wrong | [A reused key got the first answer, if the two bodies had one hash](key-reuse-passes-with-equal-hash.md) |
 | wrong | [A listing called a head settled that a later claim could miss](listing-settles-too-soon.md) |
 | wrong | [Listings and queries across tenants answered from an old copy of a later group](listing-shows-an-old-group.md) |

@@ -17,9 +17,9 @@ import (
 
 // Adopt makes a file that another SQLite wrote fit for this one, before [Converter.Check], and returns its new size.
 // It refuses one that needs what Paddock lacks, and puts it through a [repair].
-func (v Converter) Adopt(ctx context.Context, file *fsutil.TempFile, size int64, allowMissing bool) (int64, error) {
+func (v Converter) Adopt(ctx context.Context, file *fsutil.TempFile, size int64, how api.Import) (int64, error) {
 	u := &upload{v, ctx, file, size}
-	err := u.adopt(allowMissing)
+	err := u.adopt(how)
 	return u.size, err
 }
 
@@ -31,12 +31,12 @@ type upload struct {
 	size      int64
 }
 
-func (u *upload) adopt(allowMissing bool) error {
+func (u *upload) adopt(how api.Import) error {
 	header, err := headerOf(u.file)
 	if err != nil {
 		return err
 	}
-	if err := u.edit(func(f *editedFile) error { return f.refuseForeign(allowMissing, core.IsOwnStamp(header.Stamp())) }); err != nil {
+	if err := u.edit(func(f *editedFile) error { return f.refuseForeign(how.AllowMissing, core.IsOwnStamp(header.Stamp())) }); err != nil {
 		return err
 	}
 	r, err := u.converter.newRepair(u.ctx, u)
@@ -46,7 +46,7 @@ func (u *upload) adopt(allowMissing bool) error {
 	if err := r.refuseTwoReadings(); err != nil {
 		return err
 	}
-	r.declared = r.declared || !core.IsOwnStamp(header.Stamp()) // or it would have been refused
+	r.declared = r.declared || !core.IsOwnStamp(header.Stamp()) && !how.FromBackup // or it would have been refused
 	if len(r.fragile.Indexes)+len(r.fragile.Searches) == 0 && r.fragile.Habits == 0 && !r.header.Settled() && !r.namesakes {
 		return u.settle(r.writers(), r.header.Stamp())
 	}
@@ -59,7 +59,7 @@ func (u *upload) adopt(allowMissing bool) error {
 			return err
 		}
 	}
-	if err := r.run(); err != nil || len(r.Dropped) == 0 || allowMissing {
+	if err := r.run(); err != nil || len(r.Dropped) == 0 || how.AllowMissing {
 		return err
 	}
 	return api.Errorf(api.BadDatabase, "the rows don't fit the index %s as Paddock's SQLite computes it, which as a rule means that two "+

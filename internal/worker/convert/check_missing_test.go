@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"paddock/api"
 	"paddock/internal/base/fsutil"
 )
 
@@ -20,7 +21,7 @@ func TestAdoptNamesWhatNeedsTheApplicationsOwnCode(t *testing.T) {
 		_, err = file.Write(content)
 		must(t, err)
 		for _, allowMissing := range []bool{false, true} {
-			_, err := e.Adopt(t.Context(), file, int64(len(content)), allowMissing)
+			_, err := e.Adopt(t.Context(), file, int64(len(content)), api.Import{AllowMissing: allowMissing})
 			if err == nil || !strings.Contains(err.Error(), `theirs, used by the index "by_a".`) {
 				t.Errorf("in place of %s: %v", builtIn, err)
 			}

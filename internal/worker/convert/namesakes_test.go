@@ -37,13 +37,13 @@ func TestAnImportTakesNoProgramsOwnFunctionForDjangos(t *testing.T) {
 	} {
 		content := newTenant(t, e, schema).file(t)
 		file, size := upload(content)
-		if _, err := e.Adopt(t.Context(), file, size, false); err != nil {
+		if _, err := e.Adopt(t.Context(), file, size, api.Import{}); err != nil {
 			t.Errorf("an export of %s: %v", schema, err)
 		}
 		binary.BigEndian.PutUint32(content[core.StampAt:], 3045000)
 		for _, allowed := range []bool{false, true} {
 			file, size := upload(content)
-			_, asFile := e.Adopt(t.Context(), file, size, allowed)
+			_, asFile := e.Adopt(t.Context(), file, size, api.Import{AllowMissing: allowed})
 			file, size = upload(sqlitefile.Empty())
 			_, asDump := e.Load(t.Context(), strings.NewReader(schema), file, size, api.Import{MaxBytes: 1 << 20, AllowMissing: allowed})
 			for _, err := range []error{asFile, asDump} {
@@ -77,26 +77,30 @@ func TestAnEarlierTenantTakesNoProgramsOwnFunctionForDjangos(t *testing.T) {
 		}
 		foreign := writtenBy(t, e, 3045000, schema+more)
 		tenantWith(t, e, foreign).repaired(t).want(insert, "SQLITE_ERROR")
-		for _, adopt := range []func(*fsutil.TempFile) (int64, error){
-			func(file *fsutil.TempFile) (int64, error) {
-				_, err := file.Write(foreign)
-				must(t, err)
-				return e.Adopt(t.Context(), file, int64(len(foreign)), true)
-			},
-			func(file *fsutil.TempFile) (int64, error) {
-				n, err := file.Write(sqlitefile.EmptyIn(sqlitefile.Dialect{FloatDigits: api.LongFloats}))
-				must(t, err)
-				return e.Load(t.Context(), strings.NewReader("BEGIN;"+schema+more+";COMMIT;"), file, int64(n), api.Import{MaxBytes: 1 << 20, AllowMissing: true})
-			},
-		} {
-			file, err := fsutil.CreateTemp(t.TempDir(), "upload")
-			must(t, err)
-			size, err := adopt(file)
-			must(t, err)
-			declared := make([]byte, size)
-			_, err = file.ReadAt(declared, 0)
-			must(t, errors.Join(err, file.Close()))
+		declare, restore := api.Import{MaxBytes: 1 << 20, AllowMissing: true}, api.Import{AllowMissing: true, FromBackup: true}
+		imported := func(content []byte, how api.Import) []byte {
+			return edited(t, content, func(file *fsutil.TempFile, size int64) (int64, error) { return e.Adopt(t.Context(), file, size, how) })
+		}
+		loaded := edited(t, sqlitefile.EmptyIn(sqlitefile.Dialect{FloatDigits: api.LongFloats}), func(file *fsutil.TempFile, size int64) (int64, error) {
+			return e.Load(t.Context(), strings.NewReader("BEGIN;"+schema+more+";COMMIT;"), file, size, declare)
+		})
+		for _, declared := range [][]byte{imported(foreign, declare), loaded, imported(loaded, restore)} {
 			tenantWith(t, e, declared).stream().want(insert, "x")
 		}
+		tenantWith(t, e, imported(foreign, restore)).stream().want(insert, "SQLITE_ERROR")
 	}
+}
+
+// edited returns what edit makes of a file with that content.
+func edited(t *testing.T, content []byte, edit func(file *fsutil.TempFile, size int64) (int64, error)) []byte {
+	file, err := fsutil.CreateTemp(t.TempDir(), "upload")
+	must(t, err)
+	_, err = file.Write(content)
+	must(t, err)
+	size, err := edit(file, int64(len(content)))
+	must(t, err)
+	result := make([]byte, size)
+	_, err = file.ReadAt(result, 0)
+	must(t, errors.Join(err, file.Close()))
+	return result
 }

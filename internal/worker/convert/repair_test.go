@@ -61,7 +61,7 @@ func adopted(t *testing.T, e convert.Converter, file []byte, digits int) ([]byte
 	received, err := sqlitefile.Receive(strings.NewReader(string(file)), 1<<30, digits, t.TempDir())
 	must(t, err)
 	defer received.Close()
-	size, err := e.Adopt(t.Context(), received.TempFile, received.Size, false)
+	size, err := e.Adopt(t.Context(), received.TempFile, received.Size, api.Import{})
 	if err != nil {
 		return nil, err
 	}

@@ -49,7 +49,7 @@ type Editor interface {
 	// Load runs a dump on an empty database.
 	Load(ctx context.Context, dump io.Reader, file *fsutil.TempFile, size int64, how api.Import) (int64, error)
 	// Adopt refuses a file that needs what Paddock lacks, and rebuilds what another SQLite may have computed otherwise.
-	Adopt(ctx context.Context, file *fsutil.TempFile, size int64, allowMissing bool) (int64, error)
+	Adopt(ctx context.Context, file *fsutil.TempFile, size int64, how api.Import) (int64, error)
 	// Forget removes the traces of deleted rows from a template's tables.
 	Forget(ctx context.Context, file *fsutil.TempFile, size int64) (int64, error)
 }
@@ -156,7 +156,7 @@ func (p *Provisioner) receive(ctx context.Context, name string, body io.Reader, 
 	if isDump {
 		file.Size, err = p.Editor.Load(ctx, body, file.TempFile, file.Size, how)
 	} else {
-		file.Size, err = p.Editor.Adopt(ctx, file.TempFile, file.Size, how.AllowMissing)
+		file.Size, err = p.Editor.Adopt(ctx, file.TempFile, file.Size, how)
 	}
 	if err != nil {
 		defer file.Close()
