@@ -99,15 +99,15 @@ func (r *Reader) Version(format string, want byte) {
 	}
 }
 
-// VersionUpTo is like Version, for a format whose earlier versions are read too. It returns the version.
+// VersionUpTo is like Version, for a format whose earlier versions are read too. It returns the version, or 0 if it fails.
 func (r *Reader) VersionUpTo(format string, latest byte) byte {
-	for version := byte(1); version < latest; version++ {
+	for version := byte(1); version <= latest; version++ {
 		if r.Skip([]byte{version}) {
 			return version
 		}
 	}
 	r.Version(format, latest)
-	return latest
+	return 0
 }
 
 // Byte takes one byte.

@@ -61,11 +61,11 @@ func readChangeHeader(r *wire.Reader) changeHeader {
 	if format == signedFormat {
 		h.author = r.Bytes()
 	}
-	if len(h.author) > 0 && r.Err() == nil { // a reader that has failed, as on a record with no change, gives the latest format
-		level.Saw(level.Fourth)
-	}
 	if h.size < 0 || h.size > pagefile.MaxSize {
 		r.Fail(wire.ErrMalformed)
+	}
+	if len(h.author) > 0 && r.Err() == nil {
+		level.Saw(level.Fourth)
 	}
 	return h
 }

@@ -1,9 +1,11 @@
 package settings
 
 import (
+	"slices"
 	"testing"
 
 	"paddock/api"
+	"paddock/internal/base/call"
 	"paddock/internal/base/level"
 	"paddock/internal/base/level/leveltest"
 )
@@ -16,7 +18,24 @@ func TestOnlyWholeSettingsProveALevel(t *testing.T) {
 			t.Fatalf("a hash that begins with %04x has raised the cluster's level", start)
 		}
 	}
-	if _, err := Read(Settings{Limits: api.Limits{QuotedStrings: true}}.Encode()); err != nil || !level.Has(level.Fourth) {
+	if _, err := Read(Settings{Revoked: call.Revoked("").With("ann", 1)}.Encode()); err != nil || !level.Has(level.Fourth) {
 		t.Errorf("settings of the fourth level didn't prove it (%v)", err)
+	}
+}
+
+func TestDamagedSettingsProveNoLevel(t *testing.T) {
+	leveltest.AtOldest(t)
+	for _, s := range []Settings{{Epoch: 16}, {Epoch: 1, Limits: api.Limits{DatabaseBytes: 1 << 30}, Usage: api.Usage{Requests: 7}}} {
+		sound := s.Encode()
+		for i := range sound {
+			_, _ = Read(sound[:i])
+			for value := range 256 {
+				damaged := slices.Clone(sound)
+				damaged[i] = byte(value)
+				if _, _ = Read(damaged); level.Has(level.Fourth) {
+					t.Fatalf("%x has raised the cluster's level, after damage to byte %d", damaged, i)
+				}
+			}
+		}
 	}
 }

@@ -19,6 +19,7 @@ import (
 // Versions 1 and 2 of the settings have earlier forms of the progress, and 1 lacks Limits.Concurrent and the usage. Those before 4 lack the notes,
 // those before 5 the membership and the expiry, and those before 6 Limits.NotConcurrent.
 // Version 7 has the form of 6, and stands for Limits.QuotedStrings, which only the fourth level can set.
+// It proves no level, since one flipped bit gives it, and a head in a bucket has no checksum.
 // From that level too, withRevoked and the revoked subjects may come before the version.
 const format, quotingFormat, withRevoked = 6, 7, 8
 
@@ -122,10 +123,7 @@ func Read(b []byte) (s Settings, err error) {
 	if b[0] >= 6 {
 		s.Limits.NotConcurrent = r.Bool()
 	}
-	if err = r.Close(); err == nil && s.Limits.QuotedStrings { // only now, since b may be a hash: see deleted.Emptied
-		level.Saw(level.Fourth)
-	}
-	return s, err
+	return s, r.Close()
 }
 
 func readRevoked(r *wire.Reader) (Settings, error) {
@@ -137,7 +135,7 @@ func readRevoked(r *wire.Reader) (Settings, error) {
 		return Settings{}, err
 	}
 	s, err := Read(rest)
-	if s.Revoked = revoked; err == nil {
+	if s.Revoked = revoked; err == nil { // only now, since these may be a hash: see deleted.Emptied
 		level.Saw(level.Fourth)
 	}
 	return s, err
