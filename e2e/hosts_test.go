@@ -17,11 +17,13 @@ import (
 	"paddock/internal/deploy/process"
 )
 
-// Linux answers at every address in 127/8, so each can stand for a host.
+// loopbackNetwork returns the first three parts of an address. Linux answers at every one in 127/8, so each can stand for a host.
+func loopbackNetwork() string { return fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(250)) }
+
 func TestAPlannedFleetServesAndSurvivesAHost(t *testing.T) {
 	devtest.Long(t)
 	t.Parallel()
-	dir, binary, network := t.TempDir(), devtest.Binary(t), fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(250))
+	dir, binary, network := t.TempDir(), devtest.Binary(t), loopbackNetwork()
 	hosts, plan := []string{network + "1", network + "2", network + "3"}, filepath.Join(dir, "plan")
 	if err := os.WriteFile(filepath.Join(dir, "hosts"), []byte(strings.Join(hosts, "\r\n")+" workers=2"), 0o600); err != nil {
 		t.Fatal(err)
