@@ -369,7 +369,7 @@ Applications may need these:
 - An infinite float now comes as the text `Infinity` or `-Infinity`, which every client can read. In JavaScript, pass such a value to `Number`.
   This release's Go client gives a `float64`, and 0.1.0's a string.
 - Right after a transaction was rolled back for 5 s of silence, those queued behind it [get less](../docs/applications/sql.md#transactions), so that waiting writes get no 429.
-- Calls of the Go client that wait for an [overloaded](../docs/applications/go-client.md#overload) worker now get `OVERLOADED` after `RetryFor`, and within 5 s if over 4,096 wait.
+- Calls of the Go client that wait for an [overloaded](../docs/applications/go-client.md#retries) worker now get `OVERLOADED` after `RetryFor`, and within 5 s if over 4,096 wait.
   A batch job with more calls at once should run fewer, or retry that error.
 - A Go `Session` now refuses a context with `WithKey`, whose key it ignored. Use `Batch` or `Transact`.
 
