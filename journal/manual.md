@@ -71,6 +71,24 @@ An independent tester (a model) that had read no code ran the README's session a
 One message was untrue. Until the replaced host's worker was removed, `paddock status` said "No --domain names a zone", though before and afterwards it listed the three hosts as zones. That is not mended.
 The trial left out the README's test command, systemd, proxies, and a comparison of the manual before and after its last cut.
 
+## One way in, for 0.6.0
+
+A newcomer who wanted three zones and an application needed four pages. The page on deploying listed hosts with no zones, and ended with "run the proxy", whose token it took from a JSON file.
+It is now one walk, from empty machines to an invoice that outlives a zone. A test takes its steps on three loopback addresses. The test leaves out the package and systemd, and stops the zone cleanly.
+
+Notes on upgrading from 0.5.0 stood on nine pages of the guides, though a new cluster needs none. They are now one page of the reference, with the rarer of the release's changes.
+Tables that a reader consults only after an error went to the reference too: the reasons for a hold, the rights that a statement needs, and the library's refused calls.
+
+| Words, by `wc -w` | Before | After | The aim |
+|---|---|---|---|
+| README | 897 | 739 | 700 |
+| The release's changelog | 1,900 | 970 | 1,000 |
+| All pages outside the reference and the internals | 43,600 | 39,800 | 24,000 |
+| The internals | 40,000 | 41,000 | 30,000 |
+
+**The last two aims are missed by far.** Nearly all that left the guides moved, so the manual as a whole is no shorter. The guides' count includes 5,900 words of figures and generated issues, and the rest is some forty pages with one job each.
+To reach the aim we would have had to call whole pages reference, which spares nobody any reading, or to drop limits that still hold. What a newcomer must read is the first four pages of the contents, which have 4,700 words.
+
 ## Plots
 
 Figures had been copied between the README and the page on performance, and both had gone stale. One script now writes the plots and their tables from one file.
