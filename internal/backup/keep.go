@@ -68,6 +68,7 @@ func keep(ctx context.Context, cluster *Cluster, place Place, source api.StoredC
 		if err := copyKeptBeside(ctx, cluster, place, &s, log); err != nil {
 			return Result{}, err
 		}
+		s.Format = formatNow()
 		if err := save(ctx, place, snapshotKey(s.ID), s); err != nil {
 			return Result{}, err
 		}

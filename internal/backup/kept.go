@@ -56,11 +56,7 @@ func (c *copier) copyKept(ctx context.Context, s *Snapshot, of scope) error {
 			return err
 		}
 	}
-	err = p.addPart(ctx, open, &s.Kept)
-	if s.Format = format; len(s.Kept) > 0 {
-		s.Format = keptFormat
-	}
-	return err
+	return p.addPart(ctx, open, &s.Kept)
 }
 
 // copyKeptBeside is copyKept for a snapshot of what followers have copied.

@@ -19,6 +19,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/base/wire"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages"
@@ -28,9 +29,17 @@ import (
 const (
 	// Format 1 has no run in its keys, and no entry of it is checked. Formats 1 and 2 have no tips, and no logs.
 	format = 3
-	// keptFormat is that of a snapshot with [Snapshot.Kept], whose files an earlier release would prune.
+	// keptFormat is that of snapshots and tips from level 4. An earlier release would prune what [Snapshot.Kept] and legal holds keep.
 	keptFormat = 4
 )
+
+// formatNow returns that of a snapshot or a tip. It is asked after the cluster record has been read.
+func formatNow() int {
+	if level.Has(level.Fourth) {
+		return keptFormat
+	}
+	return format
+}
 
 // A Snapshot is the result of one pass over a cluster. Each tenant in it is as it was at some moment of
 // that pass, with its history. Or it is what followers had copied at one moment.
