@@ -20,7 +20,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [access](#access) | 1 | 3 | 38 | 6 | 4 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 11 | 7 | 2 |
 | [clients](#clients) | 46 | 31 | 2 | 27 | 34 | 16 | 24 |
-| [operations](#operations) | 3 | 25 | 0 | 11 | 3 | 16 | 0 |
+| [operations](#operations) | 5 | 25 | 0 | 11 | 3 | 16 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 11 | 0 |
 
 ## sql
@@ -1120,8 +1120,10 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Severity | Bug |
 |---|---|
+| loss | [A prune by release 0.5.0 deleted a snapshot that a legal hold keeps](earlier-prune-ignores-legal-hold.md) |
 | loss | [A group's rotation left keys under the earlier master key, and didn't say so](group-rotation-skips-own-keys.md) |
 | loss | [A worker that woke from a pause ran abandoned calls, over later ones](paused-worker-runs-abandoned-restore.md) |
+| loss | [A tenant's rotation during a cluster's restore left its forks under the earlier master key](rotation-during-restore-skips-forks.md) |
 | loss | [A tenant's rotation left its forks and its old backups under the earlier master key](tenant-rotation-skips-forks-and-old-backups.md) |
 | wrong | [A cancelled request runs again if its writer fails before it has answered](cancel-dies-with-its-writer.md) |
 | wrong | [A write that is reported as cancelled commits](cancelled-write-commits.md) |

@@ -51,7 +51,11 @@ func (t *Tenants) Shred(ctx context.Context, name string, how api.Purge) (done a
 	return done, nil
 }
 
+// keysOf returns all of a name's records, or fails. The caller has refreshed the cluster record.
 func (t *Tenants) keysOf(ctx context.Context, name string) ([]keys.Record, error) {
+	if t.Record().Copying() { // no listing has those that are yet to be copied
+		return nil, api.Errorf(api.Conflict, "a backup is being restored, and may yet bring keys of %s: try again once the restore has finished", name)
+	}
 	return read(ctx, func(ctx context.Context) (all []keys.Record, _ error) {
 		for record, err := range keys.Scan(ctx, t.Storage, keys.PrefixOf(name)) {
 			if err != nil {
@@ -69,9 +73,6 @@ func isKey(r keys.Record) bool { return r.ID() != crypt.KeyID{} }
 func (t *Tenants) checkShred(ctx context.Context, name string) error {
 	if err := cmp.Or(level.Need(level.Fourth.Stamp(), "shredding"), t.refresh(ctx)); err != nil {
 		return err
-	}
-	if t.Record().Copying() {
-		return api.Errorf(api.Conflict, "a backup is being restored, and may yet bring keys of %s: shred it once the restore has finished", name)
 	}
 	records, err := t.keysOf(ctx, name)
 	if err != nil {
