@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -151,11 +150,12 @@ func (m *mover) dropStrays(ctx context.Context, now *slots.Map, group int) {
 	var listings errgroup.Group
 	listings.SetLimit(listingsAtOnce)
 	upstream := now.Upstream(group)
+	if len(upstream) > 0 {
+		begun := m.node.disk.SlotsWithFiles()
+		upstream = slices.DeleteFunc(upstream, func(slot int) bool { _, found := slices.BinarySearch(begun, slot); return !found })
+	}
 	rand.Shuffle(len(upstream), func(i, j int) { upstream[i], upstream[j] = upstream[j], upstream[i] }) // or the time might always run out before the same ones
 	for _, slot := range upstream {
-		if !m.node.hasFilesIn(slot) {
-			continue
-		}
 		q := prefixQuery(disk.Files, disk.SlotPrefix(slot), []int{slot})
 		listings.Go(func() error {
 			return m.client.eachFile(ctx, now.Groups[now.Owner[slot]], q, func(key string, info disk.FileInfo) {
@@ -166,14 +166,6 @@ func (m *mover) dropStrays(ctx context.Context, now *slots.Map, group int) {
 		})
 	}
 	_ = listings.Wait()
-}
-
-func (n *node) hasFilesIn(slot int) bool {
-	prefix := disk.SlotPrefix(slot)
-	for key := range n.disk.Scan(disk.Files, prefix) {
-		return strings.HasPrefix(key, prefix)
-	}
-	return false
 }
 
 func (c *copier) copyFile(ctx context.Context, key string, size int64) error {

@@ -193,6 +193,7 @@ type table struct {
 	first  []string
 	log    *slog.Logger
 	place  atomic.Pointer[place]
+	strays atomic.Bool // a peer's table has brought back a name that has left the group
 }
 
 // A place is a store's own copy of the map, and its group in that map, or -1.
@@ -249,6 +250,9 @@ func (t *table) Scan(after string) iter.Seq2[string, storage.State] { return t.d
 
 func (t *table) Put(name string, old, next storage.State) {
 	t.disk.PutState(name, old, next)
+	if t.place.Load().gone(name) {
+		t.strays.Store(true)
+	}
 	if name == storage.SlotMapName {
 		if err := t.setPlace(next.Head); err != nil {
 			t.log.Error("serving nothing, since the store map can't be read", "error", err)

@@ -31,6 +31,7 @@ func newLimiters() [ops]*limiter {
 		opHead: wide(1024), opRead: wide(64), opScan: wide(16), opStatus: wide(64), opFetch: wide(32),
 		opPut: writes, opDelete: writes, opCopy: peerWrites, opErase: peerWrites, opGather: wide(16),
 		opAcceptLoss: wide(1), opScanBehind: wide(16), opHandOver: wide(32), opSettled: wide(4), opReadMany: wide(16),
+		opSlots: wide(4),
 	}
 }
 

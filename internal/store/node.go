@@ -44,7 +44,7 @@ type node struct {
 	rebuilding bool // it started with no index, since the last one was damaged
 	caughtUp   atomic.Bool
 	forgetting sync.Mutex  // held while a file is forgotten, from the look at the map on
-	vacated    atomic.Bool // it has forgotten all that its group had
+	vacated    atomic.Bool // it has erased all that its group had
 	joining    sync.Mutex  // held while the directory becomes part of a storage
 	emptied    atomic.Bool // its group owns slots, and has only empty directories; void once it has joined a storage
 }
@@ -189,6 +189,8 @@ func (n *node) dispatch(caller context.Context, from string, q *request) ([]byte
 		settled, err := decodePage(q.data)
 		n.heads.unindex(settled.rows)
 		return nil, err
+	case opSlots:
+		return n.encodeSlots()
 	case opAcceptLoss:
 		return n.acceptLoss()
 	default:

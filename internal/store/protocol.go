@@ -44,11 +44,12 @@ const (
 	opHandOver   // opFetch for another group: only a store that has caught up says that the file is missing
 	opSettled    // from a peer: a page of cold heads that it has settled (S6)
 	opReadMany   // a read batch
+	opSlots      // from another group: in which slots the store has files or marks. It needs level 4
 	ops
 )
 
 var opNames = [ops]string{
-	"head", "put", "delete", "read", "scan", "status", "copy", "erase", "fetch", "gather", "accept_loss", "scan_behind", "hand_over", "settled", "read_many",
+	"head", "put", "delete", "read", "scan", "status", "copy", "erase", "fetch", "gather", "accept_loss", "scan_behind", "hand_over", "settled", "read_many", "slots",
 }
 
 type request struct {
@@ -140,7 +141,7 @@ func (q *request) check() error {
 		return (c < 'a' || c > 'z') && (c < '0' || c > '9') && !strings.ContainsRune("-_.", c)
 	}
 	switch head := q.head.State.Head; {
-	case q.op == opScan || q.op == opGather || q.op == opScanBehind || q.op == opStatus || q.op == opAcceptLoss || q.op == opSettled || q.op == opReadMany:
+	case slices.Contains([]op{opScan, opGather, opScanBehind, opStatus, opAcceptLoss, opSettled, opReadMany, opSlots}, q.op):
 		return nil
 	case q.op >= ops || q.op != opHead && q.op != opDelete && q.op != opErase && len(q.files) != 1:
 		return wire.ErrMalformed

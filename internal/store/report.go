@@ -36,7 +36,7 @@ type report struct {
 	LostOwn       string   `json:"lost_own,omitempty"`
 	LostTemplates []string `json:"lost_templates,omitempty"`
 
-	Vacated bool  `json:"vacated,omitempty"` // its group is drained, and it has forgotten all that it had
+	Vacated bool  `json:"vacated,omitempty"` // its group is drained, and it has erased all that it had
 	Used    int64 `json:"used,omitempty"`    // bytes, by its files
 	Free    int64 `json:"free,omitempty"`
 
@@ -110,7 +110,7 @@ func (n *node) report(to string) report {
 	}
 	r.Log = n.logEnd() // after the offer, so that it covers what that counts as missed
 	r.Used, r.Free = n.disk.Usage()
-	r.Vacated = n.vacated.Load()
+	r.Vacated = !n.heads.table.strays.Load() && n.vacated.Load()
 	r.Trouble, r.Remedy = n.trouble()
 	r.LostOwn, r.LostTemplates = n.lostFiles(true), n.files.damage.lostTemplates()
 	r.Able, r.Leads, r.Current = n.able(), n.fit() && n.mover.getsOn(), n.mover.age.Doubt() == nil

@@ -46,6 +46,7 @@ type rig struct {
 
 	cleanStops map[string]func() error // which leave the store its peers until it has stopped
 	consent    string                  // for the stores that start from now on
+	markLife   time.Duration           // likewise
 	registries map[string]*prometheus.Registry
 }
 
@@ -97,6 +98,7 @@ func (r *rig) run(peers *peer.Transport) {
 	r.registries[name] = prometheus.NewRegistry()
 	cfg := Config{Cluster: rigID, First: first, Dir: r.path(name), Peers: peers, Metrics: r.registries[name], AcceptLoss: r.consent, Level: r.level}
 	cfg.quickRead = 1 // so that these small stores start as large ones do
+	cfg.markLife = r.markLife
 	cfg.Logger = slog.New(slog.NewTextHandler(r.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("store", name)
 	for _, group := range append([][]string{second, third}, r.groups...) {
 		if slices.Contains(group, name) && len(group) >= voting.Holding {

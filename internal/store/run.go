@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -42,10 +43,11 @@ type Config struct {
 	Metrics    prometheus.Registerer
 	Logger     *slog.Logger
 
-	quickRead int64        // if not the constant
-	voters    []string     // all the stores of its group. [Config.complete] leaves only the holders in First and Group
-	calls     *caller      // over Peers
-	seated    *atomic.Bool // this start takes part in its group (S4)
+	quickRead int64         // if not the constant
+	markLife  time.Duration // likewise
+	voters    []string      // all the stores of its group. [Config.complete] leaves only the holders in First and Group
+	calls     *caller       // over Peers
+	seated    *atomic.Bool  // this start takes part in its group (S4)
 }
 
 // Run serves until ctx ends or the disk fails.
@@ -84,7 +86,7 @@ func (cfg *Config) complete() error {
 	first := voting.Sorted(cfg.First)
 	cfg.voters = voting.Sorted(cfg.Group)
 	cfg.First, cfg.Group = voting.Holders(first), voting.Holders(cfg.voters)
-	cfg.quickRead = cmp.Or(cfg.quickRead, quickRead)
+	cfg.quickRead, cfg.markLife = cmp.Or(cfg.quickRead, quickRead), cmp.Or(cfg.markLife, markLife)
 	cfg.calls = &caller{Transport: cfg.Peers}
 	cfg.Logger, cfg.Level = cmp.Or(cfg.Logger, slog.Default()), cmp.Or(cfg.Level, level.Own)
 	if name := cfg.Peers.Name(); !slices.Contains(cfg.voters, name) {

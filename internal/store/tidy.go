@@ -5,14 +5,8 @@ import (
 	"time"
 
 	"paddock/internal/base/ctxtime"
-	"paddock/internal/base/fault"
 	"paddock/internal/store/disk"
 	"paddock/internal/store/slots"
-)
-
-const (
-	markLife  = time.Hour // of a deleted file's mark
-	tidyEvery = 20 * time.Minute
 )
 
 // tidy forgets slots that have moved to another group, and old marks of deleted files.
@@ -21,9 +15,14 @@ func (n *node) tidy() {
 	var tidied, seen *place
 	for last := time.Now(); ctxtime.Sleep(n.ctx, time.Second); {
 		n.metrics.growth.Set(float64(n.disk.Growth()))
-		place, due := n.heads.table.place.Load(), time.Since(last) >= tidyEvery
+		place, due := n.heads.table.place.Load(), time.Since(last) >= n.markLife/3
 		if place != seen && !place.Vacated(place.group) {
 			n.vacated.Store(false)
+		}
+		if strays := &n.heads.table.strays; strays.Load() {
+			n.vacated.Store(false) // first, so that no report finds neither
+			strays.Store(false)
+			tidied = nil
 		}
 		rested := place != tidied && place == seen                   // the map has changed, and then rested
 		if seen = place; !rested && !due || !n.heads.merged.Load() { // a full store catches up only after this
@@ -37,7 +36,7 @@ func (n *node) tidy() {
 			n.reclaim()
 			last = time.Now()
 		}
-		if finished {
+		if finished && (!place.Vacated(place.group) || n.erase()) {
 			tidied = place
 			n.vacated.Store(place.Vacated(place.group))
 		}
@@ -88,20 +87,12 @@ func (n *node) reclaim() {
 	}
 }
 
-func (n *node) tidyMarks() {
-	// A mark may go only once both peers have it too, or they would bring the file back.
-	inStep := true
-	for _, l := range n.links {
-		r := l.report()
-		inStep = inStep && r != nil && r.Trouble == ""
+func (n *node) erase() (done bool) {
+	err := n.disk.Erase(n.ctx)
+	if err != nil && n.ctx.Err() == nil {
+		n.Logger.Warn("erasing what its drained group had; will try again", "error", err)
 	}
-	expired := fault.Now().Add(-markLife).Unix()
-	for key, value := range n.walk(disk.Files) {
-		info, _ := disk.DecodeFileInfo(value) // a value that doesn't decode fails the disk at its next use
-		if inStep && info.DeletedAt != 0 && info.DeletedAt < expired {
-			n.disk.ForgetFile(key)
-		}
-	}
+	return err == nil
 }
 
 // probeDisk gives even an idle store fsyncs, or it couldn't tell that they hang.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"paddock/internal/base/health"
+	"paddock/internal/base/level"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
 )
@@ -20,7 +21,7 @@ func TestAMarkGoesOnceItIsOldAndBothPeersAreWell(t *testing.T) {
 	d.DeleteFile(old, time.Now().Add(-2*markLife).Unix())
 	d.DeleteFile(recent, 0)
 	table := health.New("a", nil)
-	n := &node{ctx: t.Context(), disk: d, links: []*link{newLink(0, "b", table), newLink(1, "c", table)}}
+	n := &node{Config: Config{markLife: markLife, Level: level.NewTracker(level.Own.Range)}, ctx: t.Context(), disk: d, links: []*link{newLink(0, "b", table), newLink(1, "c", table)}}
 	n.links[0].latest.Store(&report{})
 	for _, step := range []struct {
 		peer *report

@@ -15,7 +15,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [tenants](#tenants) | 15 | 20 | 15 | 0 | 6 | 7 | 1 |
 | [backups](#backups) | 45 | 33 | 3 | 23 | 14 | 10 | 0 |
 | [replication](#replication) | 17 | 3 | 1 | 21 | 3 | 5 | 2 |
-| [storage](#storage) | 26 | 6 | 7 | 39 | 5 | 12 | 2 |
+| [storage](#storage) | 26 | 6 | 9 | 39 | 5 | 12 | 2 |
 | [cluster](#cluster) | 6 | 4 | 0 | 31 | 1 | 4 | 1 |
 | [access](#access) | 1 | 3 | 38 | 6 | 4 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 11 | 7 | 2 |
@@ -719,6 +719,8 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [Packs that were brought back never reached a store that had caught up without them](restored-packs-never-reach-a-peer.md) |
 | wrong | [A store passed over the head of a slot that had returned](returned-head-is-passed-over.md) |
 | wrong | [On a bucket that lists its keys out of order, listings missed tenants](unordered-bucket-hides-tenants.md) |
+| leak | [A store that missed a slot's whole absence kept the files that were deleted meanwhile](absent-store-keeps-purged-files.md) |
+| leak | [A drained store said that it had erased everything while its disk still had keys and files](drained-store-says-erased-too-soon.md) |
 | leak | [A store forgets a hole that it failed to punch, so purged bytes stay on its disk](failed-hole-is-forgotten.md) |
 | leak | [A thousand names that the janitor couldn't tidy stopped every purge](failing-names-starve-the-janitor.md) |
 | leak | [A new group that fills up during a move keeps its copies of purged tenants](full-group-keeps-purged-tenant.md) |

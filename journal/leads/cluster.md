@@ -13,8 +13,6 @@ These are suspicions and oddities that are still open. The trials of [disks](../
 
 ## Stores
 
-- A store that is down for all of a slot's absence from its group never forgets the slot's files. If one was deleted meanwhile, and its mark has expired after an hour, the store keeps it, even of a purged tenant, and a full pass gives it to the peers. This was only read in the code.
-- A drained store says that it has erased everything up to 20 s before its old heads, wrapped keys among them, are shredded from its index's files. Wipe the disks of a removed group. This too was only read.
 - If the first group goes back to the middle of a move, all tenants are served, but the status stays not redundant, and both its remedies need copies that may not exist.
 - If two groups each lose two stores and the workers restart, `accept-loss --stores` reaches only the first, and must be run again. The status says so. This was seen once.
 - After an old copy and `accept-loss --all`, the status once named a tenant as waiting 15 s later, which then went on unaided. Six repeats didn't show it.

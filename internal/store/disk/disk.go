@@ -82,6 +82,7 @@ type Disk struct {
 	stamper               stamper
 	changeLog             changeLog
 	reclaiming            sync.Mutex // held while packs are removed or checked
+	shredding             sync.Mutex
 	syncs                 batcher[struct{}]
 	pendingFiles          batcher[pendingFile]
 

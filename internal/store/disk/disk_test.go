@@ -106,7 +106,7 @@ func TestADeletedFileLeavesAHoleAndItsNeighboursWhole(t *testing.T) {
 	for i := 0; i < len(extents); i += 2 {
 		d.DeleteFile(key(i), 0)
 	}
-	d.makeHoles(t.Context())
+	must(t, d.makeHoles(t.Context()))
 	for i, e := range extents {
 		want := data
 		if i%2 == 0 {

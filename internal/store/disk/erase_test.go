@@ -36,7 +36,7 @@ func TestNothingOfADeletedFileOutlastsARestart(t *testing.T) {
 	must(t, d.writePacked([]byte(secret), Manner{}, func(extent) {})) // and before it has listed this one
 	d = reopen(t, d)
 	defer d.Close()
-	d.makeHoles(t.Context())
+	must(t, d.makeHoles(t.Context()))
 	must(t, d.Reclaim())
 	if files := storagetest.FilesWith(t, d.dir, secret); len(files) > 0 {
 		t.Errorf("it is still in %v", files)
@@ -72,7 +72,7 @@ func TestTheFirstReleasesSmallFilesLeaveTheIndex(t *testing.T) {
 		}
 		d.DeleteFile(key(i), 0)
 	}
-	d.makeHoles(t.Context())
+	must(t, d.makeHoles(t.Context()))
 	must(t, d.Close())
 	for i, content := range contents {
 		if files := storagetest.FilesWith(t, d.dir, content); len(files) > 0 {

@@ -49,15 +49,19 @@ func (d *Disk) startHoles() {
 	making.Go(func() { d.keepShredding(ctx) })
 	making.Go(func() {
 		for ctxtime.Sleep(ctx, holesEvery) {
-			if d.holesOrdered.Swap(false) {
-				d.makeHoles(ctx)
+			if !d.holesOrdered.Swap(false) {
+				continue
+			}
+			if err := d.makeHoles(ctx); err != nil && ctx.Err() == nil {
+				d.log.Warn("can't erase deleted files; will try again", "error", err)
+				d.holesOrdered.Store(true)
 			}
 		}
 	})
 }
 
 // makeHoles makes the holes that are listed now.
-func (d *Disk) makeHoles(ctx context.Context) {
+func (d *Disk) makeHoles(ctx context.Context) (failure error) {
 	byPack := map[uint64][]extent{}
 	for key, value := range d.Scan(holesToMake, "") {
 		e := parseExtentKey(key)
@@ -65,7 +69,7 @@ func (d *Disk) makeHoles(ctx context.Context) {
 		byPack[e.pack] = append(byPack[e.pack], e)
 	}
 	if len(byPack) == 0 || d.Sync() != nil { // or a crash could bring back a file's entry without its bytes
-		return
+		return d.Err()
 	}
 	leisure, cancel := context.WithTimeout(ctx, restsEnd)
 	defer cancel()
@@ -77,10 +81,7 @@ func (d *Disk) makeHoles(ctx context.Context) {
 	}
 	for pack, holes := range byPack {
 		if err := d.punch(pack, holes, between); err != nil {
-			if ctx.Err() == nil {
-				d.log.Warn("can't erase deleted files; will try again", "error", err)
-			}
-			d.holesOrdered.Store(true)
+			failure = err
 			continue
 		}
 		d.write(func(b *pebble.Batch) {
@@ -89,6 +90,7 @@ func (d *Disk) makeHoles(ctx context.Context) {
 			}
 		})
 	}
+	return failure
 }
 
 // punch makes holes, given in order, in one pack, and syncs it. Neighbours become one hole.

@@ -20,7 +20,7 @@ func TestAFailedFsyncOfAHoleFailsTheDisk(t *testing.T) {
 	d.DeleteFile("key", 0)
 	fault.Set(fault.Plan{SyncFails: true})
 	defer fault.Set(fault.Plan{})
-	if d.makeHoles(t.Context()); !errors.Is(d.Err(), syscall.EIO) {
+	if d.makeHoles(t.Context()) == nil || !errors.Is(d.Err(), syscall.EIO) {
 		t.Errorf("the disk's error is %v", d.Err())
 	}
 }

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -44,8 +45,15 @@ func (d *Disk) keepShredding(ctx context.Context) {
 	}
 }
 
+// Erase returns once all that the store has deleted or forgotten so far has left its packs and its index's files.
+func (d *Disk) Erase(ctx context.Context) error {
+	return cmp.Or(d.makeHoles(ctx), d.shred(ctx), d.Err())
+}
+
 // shred carries out the orders that are listed now.
 func (d *Disk) shred(ctx context.Context) error {
+	d.shredding.Lock()
+	defer d.shredding.Unlock()
 	orders := map[string]string{}
 	for key, name := range d.Scan(toShred, "") {
 		orders[key] = string(name)

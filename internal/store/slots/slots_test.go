@@ -155,6 +155,12 @@ func TestWeightedMapsStayInOrderAndEndUpInProportion(t *testing.T) {
 			if !m.AtRest() || m.Owner[0] != 0 || got < want-Count/25 || got > want+Count/25 || m.Vacated(g) != (g > 0 && m.Weight(g) == 0) {
 				t.Fatalf("group %d has %d slots, and should have about %d", g, got, want)
 			}
+			had := where(func(slot int) bool {
+				return g == 0 || slices.ContainsFunc(history, func(m *Map) bool { return int(m.plan.target[slot]) == g })
+			})
+			if ever := m.EverShared(g); !slices.Equal(ever, had) {
+				t.Fatalf("group %d has had a share in %d slots, and not in %d", g, len(had), len(ever))
+			}
 		}
 	})
 }

@@ -111,6 +111,23 @@ func (p *plan) gains(group int) []int {
 	return gains
 }
 
+// EverShared returns the slots that have been in a group's share at any time. Its stores can have got no others.
+func (m *Map) EverShared(group int) []int {
+	var ever [Count]bool
+	note := func(p *plan) {
+		for slot, target := range p.target {
+			ever[slot] = ever[slot] || int(target) == group
+		}
+	}
+	note(evenPlan(min(group+1, m.even))) // an even map only takes slots from a group after that
+	p := evenPlan(m.even)
+	for i, c := range m.Changes {
+		p = p.with(c, i+1)
+		note(p)
+	}
+	return where(func(slot int) bool { return ever[slot] })
+}
+
 // Weighted says whether the map has any change. Until it has, slots move only to newer groups, and every release can read it.
 func (m *Map) Weighted() bool { return len(m.Changes) > 0 }
 
