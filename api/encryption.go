@@ -31,6 +31,8 @@ type EncryptionLeft struct {
 	Keys     int      `json:"keys,omitempty"`    // that couldn't be wrapped again
 	Examples []string `json:"examples,omitempty"`
 	Trouble  string   `json:"trouble,omitempty"` // one of the failures
+	// Workers has the first few that may yet make a plain tenant: they didn't answer, or are storing one that they began before the order.
+	Workers []string `json:"workers,omitempty"`
 }
 
 // AnyPlain says whether storage has something of the group's in the clear.

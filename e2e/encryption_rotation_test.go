@@ -3,6 +3,7 @@ package e2e
 import (
 	"crypto/rand"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -158,4 +159,18 @@ func TestAShredReachesTheNamesKeysThatOnlyTheirBackupHas(t *testing.T) {
 			t.Errorf("%s should stay: %v, but: %v", path, want, err)
 		}
 	}
+}
+
+func TestTheStatusWaitsForAWorkerThatHasMissedTheOrder(t *testing.T) {
+	s := startFileSite(t)
+	master, _ := s.masterFile()
+	away := s.Node("worker-1")
+	away.Kill()
+	s.awaitStatus(false, away.Name)
+	s.eventually("the order is taken", func() bool {
+		return s.admin("PUT /v1/groups/default/encryption", `{"kms": "`+master+`"}`).status == http.StatusOK
+	})
+	s.awaitGroup("default", `didn't answer.*: worker-1\. Remove any that is gone for good\.$`)
+	s.must(away.Start())
+	s.awaitGroup("default", `master\. No plain copy is left in the cluster\.$`)
 }

@@ -42,6 +42,6 @@ func (w *worker) tendKeys() {
 	w.records.OnChange(func(*cluster.Record) { parallel.Signal(news) })
 	users := keys.Users{InUse: w.pages.KeysInUse, Holds: w.replicator.Holds, Withdrawn: w.pages.FailWithdrawn}
 	w.tasks.Go(func() { w.ring.Run(w.ctx, users, news) })
-	sweeper := &keys.Sweeper{Ring: w.ring, Files: w.storage, Convert: w.tenants.Convert, Active: w.elected(".encryption")}
+	sweeper := &keys.Sweeper{Ring: w.ring, Files: w.storage, Convert: w.tenants.Convert, Unready: w.tenants.Fleet.Unready, Active: w.elected(".encryption")}
 	w.tasks.Go(func() { sweeper.Run(w.ctx) })
 }

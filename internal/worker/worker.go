@@ -212,7 +212,7 @@ func (w *worker) openData(context.Context) (err error) {
 	}
 	w.converter = convert.Converter{Engine: w.engine, Young: func() bool { return w.records.Current().Young(w.Node.Cluster) }}
 	w.provisioner = provision.New(w.storage, w.pages, temp, w.converter.Check)
-	w.provisioner.NewKey = w.ring.ForNew
+	w.provisioner.Keys = w.ring
 	w.provisioner.Editor, w.provisioner.Admit = w.converter, tenant.CheckOrigin(w.engine, w.records)
 	return nil
 }

@@ -71,7 +71,7 @@ func (r *Ring) Mint(ctx context.Context, tenant string, id lease.TenantID, o Ori
 	return r.keep(key, record, changes), nil
 }
 
-// ForNew is [provision.Provisioner.NewKey].
+// ForNew implements [provision.Keys].
 func (r *Ring) ForNew(ctx context.Context, name string, head lease.Head, from provision.Origin) (crypt.KeyID, error) {
 	its, err := settings.Read(head.Settings)
 	if err != nil {

@@ -4,6 +4,7 @@
 //   - K1. A key's head is settled before any tenant's head names it.
 //   - K2. A wrapped key is replaced only by one that has been seen to unwrap, and only a shred removes one.
 //   - K3. A tenant closes only on its key service's own word, or after a shred. Its log and its wrapped key stay.
+//   - K4. A group is found to have no plain copy only by a pass that began once no worker could make a plain tenant in it.
 package keys
 
 import (

@@ -56,6 +56,7 @@ type Ring struct {
 	services *services
 	flights  singleflight.Group
 	gifts    gifts
+	plain    creations
 
 	mu       sync.RWMutex
 	held     map[crypt.KeyID]*held

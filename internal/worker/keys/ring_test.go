@@ -128,7 +128,8 @@ func (w *world) review(node string, replicas bool, inUse ...*crypt.Key) {
 
 func (w *world) sweep() cluster.Encryption {
 	w.Helper()
-	_, err := (&Sweeper{Ring: w.ring("sweeper"), Files: w.storage}).Sweep(w.Context())
+	ready := func(context.Context) ([]string, map[string][]string, error) { return nil, nil, nil }
+	_, err := (&Sweeper{Ring: w.ring("sweeper"), Files: w.storage, Unready: ready}).Sweep(w.Context())
 	w.must(err)
 	return w.Current().Encryption[""]
 }

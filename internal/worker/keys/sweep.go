@@ -45,6 +45,9 @@ type Sweeper struct {
 	Files storage.Files
 	// Convert has a tenant's writer encrypt it.
 	Convert func(ctx context.Context, name string, id lease.TenantID) error
+	// Unready gives every worker the cluster record. It returns those that didn't answer, and those that may yet make a plain
+	// tenant, by group. A worker that it misses reads the record before it serves.
+	Unready func(context.Context) (silent []string, creating map[string][]string, _ error)
 	// Active says whether this worker should do the work now.
 	Active func() bool
 }
@@ -79,7 +82,7 @@ func ordered(now, before *cluster.Record) bool {
 	return !maps.EqualFunc(now.Encryption, before.Encryption, func(a, b cluster.Encryption) bool { return a.Round == b.Round })
 }
 
-// due returns the groups that need a sweep. One that is clear gets a last one, for a plain import that was still on its way.
+// due returns the groups that need a sweep. One that is clear gets a last one, for a head that reached storage after its creation had failed.
 func (s *Sweeper) due(record *cluster.Record) map[string]cluster.Encryption {
 	groups, now := maps.Clone(record.Encryption), s.Ring.cfg.Clock.Now()
 	maps.DeleteFunc(groups, func(_ string, g cluster.Encryption) bool {
@@ -113,6 +116,9 @@ func (s *Sweeper) Sweep(ctx context.Context) (busy bool, _ error) {
 		p.left[group] = new(api.EncryptionLeft)
 	}
 	began := s.Ring.cfg.Clock.Now()
+	if err := p.countWorkers(ctx); err != nil {
+		return false, err
+	}
 	err = cmp.Or(p.rotate(ctx), p.convert(ctx, false), p.countDeleted(ctx))
 	_ = p.work.Wait() // failures are counted
 	if err == nil {
@@ -123,6 +129,21 @@ func (s *Sweeper) Sweep(ctx context.Context) (busy bool, _ error) {
 		return false, err
 	}
 	return len(p.worked) > 0, p.report(ctx, began)
+}
+
+// countWorkers comes before the listings (K4).
+func (p *sweep) countWorkers(ctx context.Context) error {
+	unclear := maps.Clone(p.groups)
+	if maps.DeleteFunc(unclear, func(_ string, g cluster.Encryption) bool { return !g.ClearAt.IsZero() }); len(unclear) == 0 {
+		return nil
+	}
+	silent, creating, err := p.Unready(ctx)
+	for group := range unclear {
+		for _, worker := range slices.Concat(silent, creating[group]) {
+			p.left[group].Workers = withExample(p.left[group].Workers, worker)
+		}
+	}
+	return err
 }
 
 func (p *sweep) count(group, name string, which func(*api.EncryptionLeft) *int, trouble error) {
@@ -302,12 +323,13 @@ func after(g cluster.Encryption, left api.EncryptionLeft, began, now time.Time) 
 	switch {
 	case left.AnyPlain():
 		g.HadPlain, g.ClearAt, g.Confirmed = true, time.Time{}, false
+	case len(left.Workers) > 0:
 	case g.ClearAt.IsZero() && g.HadPlain:
 		g.ClearAt = now.Add(DisksForget).UTC()
 	case g.ClearAt.IsZero():
 		g.ClearAt = now.UTC()
 	}
-	g.Confirmed = g.Confirmed || !left.AnyPlain() && began.After(g.Since.Add(DisksForget))
+	g.Confirmed = g.Confirmed || !g.ClearAt.IsZero() && began.After(g.Since.Add(DisksForget))
 	return g
 }
 

@@ -43,7 +43,8 @@ type question struct {
 	Watch  string        `json:"watch,omitempty"` // the tenant whose activity is wanted
 	Cancel api.Cancel    `json:"cancel,omitzero"` // of that activity
 
-	Sample *keys.Sample `json:"sample,omitempty"` // to unwrap; from level 4
+	Sample   *keys.Sample `json:"sample,omitempty"`   // to unwrap; from level 4
+	Creating bool         `json:"creating,omitempty"` // the groups of [keys.Ring.CreatingPlain] are wanted; from level 4
 }
 
 type reply struct {
@@ -59,7 +60,8 @@ type reply struct {
 	MayRerun  bool                     `json:"may_rerun,omitempty"` // a write that was cancelled
 	Record    *cluster.Record          `json:"record,omitempty"`
 
-	SampleError string `json:"sample_error,omitempty"`
+	SampleError string   `json:"sample_error,omitempty"`
+	Creating    []string `json:"creating,omitempty"`
 
 	From string `json:"-"` // empty if no reply came
 }
@@ -101,6 +103,9 @@ func (f *Fleet) answer(in *peer.Request) error {
 		if err := f.Ring.Try(in.Context(), *q.Sample); err != nil {
 			r.SampleError = err.Error()
 		}
+	}
+	if q.Creating {
+		r.Creating = f.Ring.CreatingPlain()
 	}
 	if q.Repairs {
 		r.Repairs = f.Replicas.Status().Repairs
@@ -194,6 +199,12 @@ func (f *Fleet) announce(ctx context.Context) {
 // listed as down may serve. It returns the workers that didn't answer, in order. If the enrolments can't
 // be listed it still tells those that are up, and returns the error too.
 func (f *Fleet) announceToAll(ctx context.Context) (untold []string, _ error) {
+	_, untold, err := f.tellAll(ctx, question{})
+	return untold, err
+}
+
+// tellAll is announceToAll with a question, which each worker answers once it has the record.
+func (f *Fleet) tellAll(ctx context.Context, q question) (replies map[string]reply, untold []string, _ error) {
 	workers, err := f.Records.Workers(ctx)
 	ctx = context.WithoutCancel(ctx)            // the listing may have used up its time
 	for _, m := range f.Node.View().Workers() { // in case the listing is short
@@ -203,10 +214,11 @@ func (f *Fleet) announceToAll(ctx context.Context) (untold []string, _ error) {
 	}
 	slices.Sort(workers)
 	workers = slices.Compact(workers)
+	q.News = f.Records.Current()
 	told := parallel.Answers(workers, func(name string) (reply, error) {
-		return f.askWithin(ctx, recordWait, name, question{News: f.Records.Current()})
+		return f.askWithin(ctx, recordWait, name, q)
 	})
-	return slices.DeleteFunc(workers, func(name string) bool { _, heard := told[name]; return heard }), err
+	return told, slices.DeleteFunc(workers, func(name string) bool { _, heard := told[name]; return heard }), err
 }
 
 func (f *Fleet) stateOf(ctx context.Context, worker string) (cluster.State, error) {

@@ -121,6 +121,7 @@ func describeEncryption(r *cluster.Record, group string, now time.Time) api.Grou
 	say(g.Left.Plain > 0, "Tenants that are still to be converted: %d.", g.Left.Plain)
 	say(g.Left.History > 0, "Tenants with plain history, until the retention has passed: %d.", g.Left.History)
 	say(g.Left.Deleted > 0, "Deleted tenants that are plain, until they expire or are purged: %d.", g.Left.Deleted)
+	say(len(g.Left.Workers) > 0, "These workers didn't answer, or are still storing a plain tenant: %s. Remove any that is gone for good.", strings.Join(g.Left.Workers, ", "))
 	say(rotating, "Its keys are being wrapped again, so keep the earlier master key.")
 	say(len(g.Needing) > 0, "Tenants of other groups still have the earlier master key as their own, so keep it. Among them: %s.", strings.Join(g.Needing, ", "))
 	say(len(g.Left.Examples) > 0, "Among those that it waits for: %s.", strings.Join(g.Left.Examples, ", "))
@@ -154,6 +155,20 @@ func (s survey) judgeEncryption(f *findings) {
 func (t *Tenants) Convert(ctx context.Context, name string, id lease.TenantID) error {
 	_, err := t.sendTo(ctx, name, id, call.Encrypt, api.MasterKey{})
 	return err
+}
+
+// Unready is [keys.Sweeper.Unready].
+func (f *Fleet) Unready(ctx context.Context) (silent []string, creating map[string][]string, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
+	replies, silent, err := f.tellAll(ctx, question{Creating: true})
+	creating = map[string][]string{}
+	for worker, r := range replies {
+		for _, group := range r.Creating {
+			creating[group] = append(creating[group], worker)
+		}
+	}
+	return silent, creating, err
 }
 
 // TenantKey describes a tenant's key, without waking it.
@@ -229,26 +244,6 @@ func (t *Tenants) rewrapRelatives(ctx context.Context, of keys.Record, master st
 		return err
 	})
 	return cmp.Or(err, t.noteKeyChange(ctx, ""))
-}
-
-// sweepAgain follows the making of a tenant. One that is plain in an encrypted group was begun before the order, and its sweep may have passed.
-func (t *Tenants) sweepAgain(ctx context.Context, made api.Tenant) error {
-	if made.Encryption != "" || t.Fleet == nil || len(t.Fleet.Records.Current().Encryption) == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storageWait) // the tenant exists, even if its client has gone
-	defer cancel()
-	group, err := t.findGroup(ctx, made.Group)
-	if err != nil || t.Fleet.Records.Current().Encryption[group].KMS == "" {
-		return err
-	}
-	_, err = t.Fleet.Records.Update(ctx, func(r *cluster.Record) error {
-		g := r.Encryption[group].Unswept()
-		g.Round, g.HadPlain = g.NextRound(t.Pages.Clock().Now()), true // so that a pass which is under way doesn't count
-		r.Encryption[group] = g
-		return nil
-	})
-	return err
 }
 
 // prepareMaster comes before a tenant gets its own master key. If that is the cluster's first, workers begin to encrypt their temporary files.

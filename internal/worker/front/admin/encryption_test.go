@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"strings"
@@ -19,6 +18,17 @@ import (
 	"paddock/internal/worker/tenant/provision"
 )
 
+// lateKeys has something happen once a creation has decided on its key.
+type lateKeys struct {
+	*keys.Ring
+	then func()
+}
+
+func (k lateKeys) ForNew(ctx context.Context, name string, head lease.Head, from provision.Origin) (crypt.KeyID, error) {
+	defer k.then()
+	return k.Ring.ForNew(ctx, name, head, from)
+}
+
 func TestATenantThatWasOnItsWayWhenItsGroupWasEncryptedIsConvertedAtOnce(t *testing.T) {
 	must := func(err error) {
 		t.Helper()
@@ -35,29 +45,38 @@ func TestATenantThatWasOnItsWayWhenItsGroupWasEncryptedIsConvertedAtOnce(t *test
 	cache, err := pages.NewCache(pages.Config{Storage: stored, Dir: t.TempDir(), MemoryBytes: 1 << 20, DiskBytes: 1 << 20})
 	must(err)
 	defer cache.Close()
-	converted := false
+	<-records.Enrolled()
+	ring := keys.New(keys.Config{Storage: stored, Records: records, Workers: func() int { return 1 }, Logger: slog.New(slog.DiscardHandler)})
+	fleet, converted := NewFleet(FleetConfig{Node: node, Records: records, Ring: ring}), false
 	sweeper := keys.Sweeper{
-		Ring:    keys.New(keys.Config{Storage: stored, Records: records, Workers: func() int { return 1 }, Logger: slog.New(slog.DiscardHandler)}),
-		Files:   stored,
+		Ring: ring, Files: stored, Unready: fleet.Unready,
 		Convert: func(context.Context, string, lease.TenantID) error { converted = true; return nil },
 	}
-	tenants := Tenants{Storage: stored, Pages: cache, Provisioner: provision.New(stored, cache, "", nil), Record: records.Current, Fleet: &Fleet{FleetConfig: FleetConfig{Records: records}}}
-	tenants.Provisioner.NewKey = func(ctx context.Context, _ string, _ lease.Head, _ provision.Origin) (crypt.KeyID, error) {
-		_, unordered := records.Update(ctx, func(r *cluster.Record) error {
-			r.Encryption = map[string]cluster.Encryption{"": {KMS: "file:///master", Since: time.Now(), Round: 1}}
+	sweep := func() {
+		_, err := sweeper.Sweep(t.Context())
+		must(err)
+	}
+	says := func(group, words string) bool {
+		return strings.Contains(describeEncryption(records.Current(), group, time.Now()).Summary, words)
+	}
+	tenants := Tenants{Storage: stored, Pages: cache, Provisioner: provision.New(stored, cache, "", nil), Record: records.Current, Fleet: fleet}
+	tenants.Provisioner.Keys = lateKeys{ring, func() {
+		_, err := records.Update(t.Context(), func(r *cluster.Record) error {
+			order := cluster.Encryption{KMS: "file:///master", Since: time.Now(), Round: 1}
+			r.Encryption = map[string]cluster.Encryption{"": order, "other": order}
 			return nil
 		})
-		_, unswept := sweeper.Sweep(ctx)
-		return crypt.KeyID{}, cmp.Or(unordered, unswept)
-	}
+		must(err)
+		if sweep(); says("", "No plain copy") || !says("", "storing a plain tenant: w.") || !says("other", "No plain copy") {
+			t.Errorf("while it has no head: %+v", records.Current().Encryption)
+		}
+	}}
 
 	_, err = tenants.Create(t.Context(), "acme", api.CreateTenant{})
-	must(err)
-	if said := describeEncryption(records.Current(), "", time.Now()).Summary; strings.Contains(said, "No plain copy") {
-		t.Error(said)
+	if must(err); says("", "No plain copy") {
+		t.Error("the status misses it")
 	}
-	_, err = sweeper.Sweep(t.Context())
-	if must(err); !converted {
-		t.Error("the next sweep has left it plain")
+	if sweep(); !converted || says("", "These workers") {
+		t.Errorf("after the next sweep it is converted: %v, and the status has %+v", converted, records.Current().Encryption)
 	}
 }

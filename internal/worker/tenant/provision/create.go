@@ -72,6 +72,9 @@ func (p *Provisioner) create(ctx context.Context, name string, content lease.Con
 // contend creates the tenant unless another was born under the name after the lease since. So a
 // creation whose tenant has been deleted is never made again. seen is what [Provisioner.vacant] has just found.
 func (p *Provisioner) contend(ctx context.Context, name string, seen storage.State, since lease.Number, content lease.Content, from *source) (lease.Head, error) {
+	if p.Keys != nil && !storage.IsTemplate(name) {
+		defer p.Keys.Creating(content.Settings)()
+	}
 	wait := patience
 	if from != nil {
 		wait += Allowance(content.Size)
@@ -149,12 +152,12 @@ func (p *Provisioner) try(ctx context.Context, name string, state storage.State,
 // withKey returns a new tenant's manifest, with any key that it is to have. It follows each claim, since a shred
 // destroys the keys of the creations whose claims it has undone.
 func (p *Provisioner) withKey(ctx context.Context, name string, fresh lease.Head, from *source) ([]byte, error) {
-	if p.NewKey == nil || storage.IsTemplate(name) {
+	if p.Keys == nil || storage.IsTemplate(name) {
 		return fresh.Manifest, nil
 	}
 	m, err := pagefile.ParseManifest(fresh.Manifest)
 	if err == nil {
-		m.Key, err = p.NewKey(ctx, name, fresh, cmp.Or(from, &source{}).origin)
+		m.Key, err = p.Keys.ForNew(ctx, name, fresh, cmp.Or(from, &source{}).origin)
 	}
 	if !m.Encrypted() {
 		return fresh.Manifest, err

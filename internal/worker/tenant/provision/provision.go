@@ -65,11 +65,18 @@ type Provisioner struct {
 	// Admit, if set, may refuse the file of an import before anything is stored.
 	Admit func(context.Context, *io.SectionReader, api.Import) error
 
-	// NewKey, if set, stores a key for a tenant that is to be encrypted, and otherwise returns the zero KeyID.
-	NewKey func(ctx context.Context, name string, head lease.Head, from Origin) (crypt.KeyID, error)
+	Keys Keys // without them, every tenant is plain
 
 	mu        sync.Mutex
 	templates map[string]lease.Head // they never change
+}
+
+// Keys decides which new tenants are encrypted.
+type Keys interface {
+	// Creating comes before the creation of a tenant with those settings, and done after its last call to storage.
+	Creating(settings []byte) (done func())
+	// ForNew stores a key for a tenant that is to be encrypted, and otherwise returns the zero KeyID.
+	ForNew(ctx context.Context, name string, head lease.Head, from Origin) (crypt.KeyID, error)
 }
 
 // An Origin is what bears on a new tenant's key, beside its group.
