@@ -1,6 +1,11 @@
 package api
 
-import "time"
+import (
+	"fmt"
+	"reflect"
+	"strings"
+	"time"
+)
 
 // A MasterKey is the body of PUT /v1/groups/{name}/encryption and of PUT /v1/tenants/{name}/key.
 type MasterKey struct {
@@ -65,6 +70,35 @@ type KeyBackup struct {
 	Current bool   `json:"current"`
 	// EveryS is how many seconds its backup takes to follow a change, or 0 if that is run by hand.
 	EveryS int64 `json:"every_s,omitempty"`
+	// Era is the cluster's mark of its last accepted loss, after which the count may have gone back.
+	Era  uint32   `json:"era,omitempty"`
+	Lost LostKeys `json:"lost,omitzero"`
+}
+
+// LostKeys are those that only a copy has, since the cluster's storage has gone back. No rotation reaches them.
+type LostKeys struct {
+	Count int `json:"count"`
+	// Tenants and KMS have up to [MaxLostNames] of their tenants, and of their master keys.
+	Tenants []string `json:"tenants,omitempty"`
+	KMS     []string `json:"kms,omitempty"`
+}
+
+// MaxLostNames bounds the lists in [LostKeys].
+const MaxLostNames = 8
+
+// Equal compares all fields.
+func (b KeyBackup) Equal(other KeyBackup) bool { return reflect.DeepEqual(b, other) }
+
+// LostSummary says in words what Lost asks of the operator.
+func (b KeyBackup) LostSummary() string {
+	some := func(names []string) string {
+		if len(names) == MaxLostNames {
+			return strings.Join(names, ", ") + ", and perhaps others"
+		}
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("Keys that the cluster has lost, and only %s has: %d (%s). No rotation reaches them, so for as long as you need their backups, "+
+		"keep that place, and these master keys with their earlier versions: %s.", b.Where, b.Lost.Count, some(b.Lost.Tenants), some(b.Lost.KMS))
 }
 
 // A Shredded is the answer to POST /v1/tenants/{name}/shred, whose body is a [Purge].

@@ -171,6 +171,6 @@ func TestTheStatusWaitsForAWorkerThatHasMissedTheOrder(t *testing.T) {
 		return s.admin("PUT /v1/groups/default/encryption", `{"kms": "`+master+`"}`).status == http.StatusOK
 	})
 	s.awaitGroup("default", `didn't answer.*: worker-1\. Remove any that is gone for good\.$`)
-	s.must(away.Start())
+	s.must(s.Restart(t.Context()))
 	s.awaitGroup("default", `master\. No plain copy is left in the cluster\.$`)
 }

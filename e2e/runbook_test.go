@@ -32,8 +32,10 @@ func startDrill(t *testing.T, config devcluster.Config) drill {
 	return drillOn(startSite(t, config))
 }
 
-func drillOn(s site) drill {
-	d := drill{site: s, cli: s.restoreTerminal(), place: s.t.TempDir(), token: s.withRow("acme")}
+func drillOn(s site) drill { return drillInto(s, s.t.TempDir()) }
+
+func drillInto(s site, place string) drill {
+	d := drill{site: s, cli: s.restoreTerminal(), place: place, token: s.withRow("acme")}
 	d.follower = s.followInto(d.place, s.AdminToken, "1/1")
 	d.sleep("acme")
 	d.insert("acme", "recent")

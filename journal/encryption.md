@@ -55,6 +55,17 @@ A denied tenant is put to sleep with the key that its writer still has, so no lo
 The writer publishes a head that names the key, and only then encrypts. Each checkpoint then moves up to 32 MiB out of plain files, as a compaction does, and tags are stored again with the same bytes.
 Rewriting the history was weighed and dropped: links, replicas' generations and backups' checks of descent all go by its hashes, and it expires in a week anyway.
 
+No listing shows a tenant until it has its head, so a pass can't tell that no plain one is on its way.
+
+| Option | Verdict |
+|---|---|
+| One more pass after an hour | The first design. The status was wrong for that hour |
+| Each creation reads the record, before and after | A read more for every creation in every cluster, and a crash between the head and the second read still escapes. On paper |
+| **Ask every enrolled worker before the pass** | Chosen. Each takes the record, and says in which groups it is storing a plain tenant. A worker that enrols later reads the record before it serves |
+
+So a worker that is down holds up `No plain copy is left` until it is back or removed, which is also true of its disk. The late pass stays for one case that no answer covers:
+a first head that reached only one store before its creation failed, that the listing missed, and that a later claim settles.
+
 A group's round of rotation was first a counter. A test that restored an old snapshot showed that the record then counts again through rounds that the keys already have, so a rotation could pass over keys and report success.
 It is now the time of the order, and a sweep that finds a key with a later round takes that order over.
 
@@ -62,6 +73,13 @@ It is now the time of the order, and a sweep that finds a key with a later round
 
 Snapshots of all keys, which expire after a day, would rewrite two million keys for each new tenant, or else lag behind the data. The place is instead a mirror with one object for each key, written before the first copy that needs it.
 It deletes only for a shred or a later wrapping, never just because the cluster lacks a key. There are no old copies to expire.
+
+The place follows the record's list of changes, and a change of a key and its note are two writes. Noted afterwards, a change was missed if the worker died between the two. Noted before, the backup may look too early.
+So it is also noted between the claim of the key's head and its change, and whoever follows a note settles that head, which either finds the change or fences it.
+A list of unfinished changes was weighed, but something would have had to clear it. The count goes back with the record, so it holds only under the mark of the last accepted loss.
+
+Keys that storage has lost stay in the place, where no rotation reaches them. The backup could give them back to the cluster, but its token would then write keys, and race with shreds. It counts and names them instead, each time that it compares all keys,
+which follows every rotation and every accepted loss. A worker that has such a key in memory does store it again, since its tenant may still be committing.
 
 ## What it costs
 

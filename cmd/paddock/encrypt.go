@@ -162,5 +162,8 @@ func printEncryption(w io.Writer, status api.Status) {
 		} else {
 			fmt.Fprintf(w, "The keys' backup at %s has yet to follow the last shred or change of master key.\n", b.Where)
 		}
+		if b.Lost.Count > 0 {
+			fmt.Fprintln(w, b.LostSummary())
+		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/level"
+	"paddock/internal/base/parallel"
 	"paddock/internal/cluster"
 	"paddock/internal/storage/s3"
 	"paddock/internal/worker/keys"
@@ -130,7 +132,7 @@ func (c keyCopier) catchUp(ctx context.Context, last api.KeyBackup) (api.KeyBack
 	if !level.Has(level.Fourth) {
 		return last, nil
 	}
-	changes, err := get[cluster.KeyChanges](ctx, c.cluster, "key-changes")
+	changes, err := get[cluster.KeyNews](ctx, c.cluster, "key-changes")
 	if err != nil {
 		return last, err
 	}
@@ -138,9 +140,9 @@ func (c keyCopier) catchUp(ctx context.Context, last api.KeyBackup) (api.KeyBack
 	if errors.Is(err, errNoKeyPlace) {
 		return api.KeyBackup{}, nil // each tenant that needs one is missed
 	}
-	note := api.KeyBackup{Changes: changes.Count}
+	note := api.KeyBackup{Changes: changes.Count, Era: changes.Era, Lost: last.Lost}
 	if err == nil {
-		if note.Where = p.String(); note == last {
+		if note.Where = p.String(); note.Equal(last) {
 			return note, nil
 		}
 		p, err = c.place(ctx)
@@ -149,12 +151,13 @@ func (c keyCopier) catchUp(ctx context.Context, last api.KeyBackup) (api.KeyBack
 		return last, err
 	}
 	tenants, known := changes.Since(last.Changes)
-	if !known || last.Where != note.Where {
-		tenants = []string{""}
+	if !known || last.Where != note.Where || last.Era != note.Era || last.Lost.Count > 0 { // a shred may have taken a lost one
+		note.Lost, err = c.compareAll(ctx, p)
+		tenants = changes.Names // a listing of all doesn't wait for a change that has only begun
 	}
-	for _, tenant := range tenants {
-		if !strings.HasPrefix(tenant, ".") { // which only notes an order
-			err = errors.Join(err, c.compare(ctx, p, tenant))
+	for _, tenant := range slices.Compact(slices.Sorted(slices.Values(tenants))) {
+		if tenant != "" && !strings.HasPrefix(tenant, ".") { // which only notes an order
+			err = errors.Join(err, c.compare(ctx, p, tenant, nil))
 		}
 	}
 	if err != nil {
@@ -163,22 +166,75 @@ func (c keyCopier) catchUp(ctx context.Context, last api.KeyBackup) (api.KeyBack
 	return note, nil
 }
 
-// compare copies what the place lacks of the keys of one name, or of all. Only a shred deletes one that the cluster lacks.
-func (c keyCopier) compare(ctx context.Context, p keyPlace, tenant string) error {
+// compareAll is compare for all names. It returns the keys that only the place has.
+func (c keyCopier) compareAll(ctx context.Context, p keyPlace) (api.LostKeys, error) {
 	held := map[uint64]uint64{} // for the hash of each record's name, the sum of its objects' hashes
 	for _, folder := range []string{keysFolder, shreddedFolder} {
-		if tenant != "" {
-			break
-		}
 		if err := p.List(ctx, folder, func(object string, tier Tier) error {
 			if name, _ := recordIn(object); tier != s3.Archived {
 				held[xxh3.HashString(name)] += xxh3.HashString(object)
 			}
 			return nil
 		}); err != nil {
-			return err
+			return api.LostKeys{}, err
 		}
 	}
+	if err := c.compare(ctx, p, "", held); err != nil || len(held) == 0 {
+		return api.LostKeys{}, err
+	}
+	return c.lostAmong(ctx, p, held)
+}
+
+// lostAmong describes the place's keys that the cluster lacks, given the hashes of the names that it didn't list.
+func (c keyCopier) lostAmong(ctx context.Context, p keyPlace, unlisted map[uint64]uint64) (lost api.LostKeys, _ error) {
+	var names []string
+	if err := p.List(ctx, keysFolder, func(object string, _ Tier) error {
+		name, whole := recordIn(object)
+		if _, is := unlisted[xxh3.HashString(name)]; is && whole {
+			names = append(names, name)
+		}
+		return nil
+	}); err != nil {
+		return lost, err
+	}
+	records, err := parallel.TryMap(ctx, namesAtOnce, slices.Compact(slices.Sorted(slices.Values(names))), func(ctx context.Context, name string) (keys.Record, error) {
+		if lacks, err := c.clusterLacks(ctx, name); !lacks {
+			return keys.Record{}, err
+		}
+		r, err := p.find(ctx, name)
+		if errors.Is(err, errDamaged) || errors.Is(err, fs.ErrNotExist) { // no master key would help, and `backup check` reports it
+			return keys.Record{}, nil
+		}
+		return r, err
+	})
+	if err != nil {
+		return lost, err
+	}
+	add := func(list []string, one string) []string {
+		if len(list) == api.MaxLostNames || slices.Contains(list, one) {
+			return list
+		}
+		return append(list, one)
+	}
+	for _, r := range records {
+		if r.Live() {
+			lost = api.LostKeys{Count: lost.Count + 1, Tenants: add(lost.Tenants, r.TenantName()), KMS: add(lost.KMS, r.KMS)}
+		}
+	}
+	return lost, nil
+}
+
+func (c keyCopier) clusterLacks(ctx context.Context, name string) (bool, error) {
+	_, err := get[api.Stored](ctx, c.cluster, "keys/"+url.PathEscape(name))
+	if api.CodeOf(err) == api.KeyDenied {
+		return true, nil
+	}
+	return false, err
+}
+
+// compare copies what the place lacks of the keys of one name, or of all, and takes each that the cluster has out of held.
+// Only a shred deletes one that the cluster lacks.
+func (c keyCopier) compare(ctx context.Context, p keyPlace, tenant string, held map[uint64]uint64) error {
 	var copying errgroup.Group
 	copying.SetLimit(namesAtOnce)
 	var mu sync.Mutex
@@ -191,7 +247,9 @@ func (c keyCopier) compare(ctx context.Context, p keyPlace, tenant string) error
 		}
 		for _, stored := range page.Names {
 			r, err := parseKey(stored)
-			if after = stored.Name; err == nil && held[xxh3.HashString(r.Name)] == xxh3.HashString(objectOf(r)) {
+			objects := held[xxh3.HashString(stored.Name)]
+			delete(held, xxh3.HashString(stored.Name))
+			if after = stored.Name; err == nil && objects == xxh3.HashString(objectOf(r)) {
 				continue
 			}
 			copying.Go(func() error {
@@ -224,7 +282,8 @@ func (c keyCopier) shredLost(ctx context.Context, p keyPlace, shred keys.Record)
 		return nil
 	})
 	for i := 0; i < len(earlier) && err == nil; i++ {
-		if _, err = get[api.Stored](ctx, c.cluster, "keys/"+url.PathEscape(earlier[i].Name)); api.CodeOf(err) == api.KeyDenied {
+		var lacks bool
+		if lacks, err = c.clusterLacks(ctx, earlier[i].Name); lacks {
 			err = p.keep(ctx, earlier[i])
 		}
 	}
@@ -239,7 +298,7 @@ func (c keyCopier) afterRun(ctx context.Context, full bool, every time.Duration)
 		last = api.KeyBackup{}
 	}
 	note, err := c.catchUp(ctx, last)
-	if err == nil && unopened == nil && note != last {
+	if err == nil && unopened == nil && !note.Equal(last) {
 		err = save(ctx, p, keysCopiedKey, note)
 	}
 	if err != nil {
@@ -264,7 +323,7 @@ func (c keyCopier) follow(ctx context.Context, log *slog.Logger) {
 			last, compared = api.KeyBackup{}, time.Now()
 		}
 		note, err := c.catchUp(ctx, last)
-		if err == nil && note != last {
+		if err == nil && !note.Equal(last) {
 			err = c.report(ctx, note, followedKeys)
 		}
 		if wait = batchEvery; err == nil {

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"maps"
 	"reflect"
 	"slices"
 	"time"
@@ -78,6 +79,23 @@ func (c KeyChanges) Since(count uint64) (tenants []string, known bool) {
 	}
 	tenants = c.Names[len(c.Names)-int(c.Count-count):]
 	return tenants, !slices.Contains(tenants, "")
+}
+
+// KeyNews is [KeyChanges], with a mark that changes whenever storage may have gone back. A count means nothing under another mark.
+type KeyNews struct {
+	KeyChanges
+	Era uint32 `json:"era,omitempty"`
+}
+
+// KeyNews returns what those who have copies of wrapped keys go by.
+func (r *Record) KeyNews() KeyNews { return KeyNews{r.KeyChanges, r.Losses[""]} }
+
+// sweepAfresh follows whatever may have taken tenants and keys back.
+func (r *Record) sweepAfresh() {
+	r.Encryption = maps.Clone(r.Encryption)
+	for group, e := range r.Encryption {
+		r.Encryption[group] = e.Unswept()
+	}
 }
 
 // Encrypts says whether any tenant may have a key. A change is noted before the first is made.

@@ -26,6 +26,7 @@ func (r *Record) NoteLoss(tenants ...string) {
 	losses := map[string]uint32{}
 	if len(tenants) == 0 || len(r.Losses)+len(tenants) > maxLosses {
 		tenants = []string{""}
+		r.sweepAfresh()
 		r.PastEras = slices.Concat(r.PastEras[max(0, len(r.PastEras)+1-maxPastEras):], []string{r.Era("")})
 	} else {
 		maps.Copy(losses, r.Losses)

@@ -144,13 +144,10 @@ func (r *Record) Adopt(from Record) {
 	from.Backup, from.Restoring, from.Restored, from.Restore, from.Used = r.Backup, r.Restoring, r.Restored, r.Restore, r.Used
 	from.Series, from.PastEras, from.GivenUp, from.Ended = r.Series, r.PastEras, r.GivenUp, r.Ended
 	from.StoreLosses, from.Rewound, from.Confirmed = r.StoreLosses, r.Rewound, r.Confirmed
-	from.Encryption = maps.Clone(from.Encryption)
-	for group, e := range from.Encryption {
-		from.Encryption[group] = e.Unswept()
-	}
+	from.sweepAfresh()
 	from.KeyBackups = slices.Clone(from.KeyBackups)
 	for i := range from.KeyBackups { // they still have the keys, and this cluster's backups don't go there
-		from.KeyBackups[i].EveryS = 0
+		from.KeyBackups[i].EveryS, from.KeyBackups[i].Lost = 0, api.LostKeys{}
 	}
 	*r = from
 }

@@ -12,8 +12,8 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [transactions](#transactions) | 20 | 31 | 0 | 8 | 18 | 1 | 2 |
 | [migrations](#migrations) | 74 | 23 | 0 | 19 | 10 | 8 | 1 |
 | [imports](#imports) | 8 | 16 | 0 | 1 | 7 | 1 | 0 |
-| [tenants](#tenants) | 15 | 20 | 15 | 0 | 6 | 7 | 1 |
-| [backups](#backups) | 45 | 33 | 3 | 23 | 14 | 10 | 0 |
+| [tenants](#tenants) | 16 | 20 | 15 | 0 | 6 | 7 | 1 |
+| [backups](#backups) | 47 | 33 | 3 | 23 | 14 | 10 | 0 |
 | [replication](#replication) | 17 | 3 | 1 | 21 | 3 | 5 | 2 |
 | [storage](#storage) | 26 | 6 | 9 | 39 | 5 | 12 | 2 |
 | [cluster](#cluster) | 6 | 4 | 0 | 31 | 1 | 4 | 1 |
@@ -441,6 +441,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A worker that returns from a partition erases deleted tenants by a retention that was raised meanwhile](janitor-goes-by-old-retention.md) |
 | loss | [A view or a temporary trigger could swallow the keys of fixes](moved-keys-vanish.md) |
 | loss | [An abandoned administrative call ran late if it came on a new connection](new-connection-skips-proof.md) |
+| loss | [An open tenant would have gone on committing under a key that storage had lost](open-tenant-outlives-its-lost-key.md) |
 | loss | [A worker that woke from a pause ran an old purge, and erased the name's later tenant](paused-worker-purges-later-tenant.md) |
 | loss | [An abandoned administrative call ran late if it was pipelined behind another request](pipelined-call-skips-proof.md) |
 | loss | [Purge, delete and other calls ignored their body](purge-and-delete-ignore-their-body.md) |
@@ -523,6 +524,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A continuous backup stayed healthy after its place had lost objects](follower-overlooks-lost-objects.md) |
 | loss | [A tenant that had been idle for longer than the retention couldn't be backed up](idle-tenant-cannot-be-backed-up.md) |
 | loss | [An interrupted restore of a lost tenant made the backup drop that tenant](interrupted-restore-drops-tenant-from-backup.md) |
+| loss | [The keys' backup missed a change of master key whose command had failed](keys-backup-misses-a-failed-change.md) |
 | loss | [A head that reached only one store counts as restored](lone-head-counts-as-restored.md) |
 | loss | [A prune by 0.4.0 empties the copies that were set aside, and later prunes fail](old-prune-guts-asides-and-blocks-pruning.md) |
 | loss | [An earlier namesake's tombstone made the backup drop a tenant that nobody had deleted](old-tombstone-drops-later-tenant-from-backup.md) |
@@ -538,6 +540,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A restarted follower drops commits that only it had, with no prune](restarted-follower-drops-expired-commits.md) |
 | loss | [After one blank listing, restore-cluster replaced a live cluster's keys](restore-cluster-overwrites-live-keys.md) |
 | loss | [A restore without a template counts its tenants as restored, and backups of them succeed](restore-without-template-breaks-tenants.md) |
+| loss | [A rotation said nothing of the keys that only their backup has](rotation-silent-on-keys-that-storage-lost.md) |
 | loss | [A run that overlapped another left later snapshots naming files that were gone](second-run-poisons-backups.md) |
 | loss | [If runs were further apart than the retention, a tenant that had gone back wasn't set aside](short-retention-skips-set-aside.md) |
 | loss | [A continuous backup skipped what changed while its machine was suspended](suspended-follower-leaves-a-gap.md) |

@@ -10,6 +10,7 @@ An independent reviewer (a model) found it by reading the code. No release had i
 
 **Cause.** The sweep didn't see a tenant with no head yet, and only one more pass followed, an hour later.
 
-**The fix.** Whoever has made a plain tenant in a group that it now knows to be encrypted starts the sweep afresh. The late pass stays, for a worker that crashed or hadn't heard.
+**The fix.** A pass counts only if every worker has first said that it knows the order, and has no creation from before it under way.
+A first fix had the creator start the sweep afresh. That missed a worker that crashed or hadn't heard, and the status was wrong until the import ended.
 
-**The test** is `TestATenantThatWasOnItsWayWhenItsGroupWasEncryptedIsConvertedAtOnce`, which failed before.
+**The tests** are `TestATenantThatWasOnItsWayWhenItsGroupWasEncryptedIsConvertedAtOnce` and `TestTheStatusWaitsForAWorkerThatHasMissedTheOrder`.

@@ -63,7 +63,7 @@ func (r *Ring) Mint(ctx context.Context, tenant string, id lease.TenantID, o Ori
 		err = r.cfg.Storage.Publish(ctx, record.Name, record.Head())
 	}
 	if err == nil && !to.Own {
-		err = r.keepUp(ctx, record)
+		err = r.keepUp(ctx, record, nil)
 	}
 	if err != nil {
 		return nil, api.Errorf(api.Unavailable, "the tenant's key can't be stored: %v", err)
@@ -82,16 +82,16 @@ func (r *Ring) ForNew(ctx context.Context, name string, head lease.Head, from pr
 }
 
 // keepUp follows the storing of a key under its group's master key. A rotation that began before then may have missed it.
-func (r *Ring) keepUp(ctx context.Context, record Record) error {
+func (r *Ring) keepUp(ctx context.Context, record Record, warn Warning) error {
 	if _, err := r.cfg.Records.Refresh(ctx); err != nil {
 		return err
 	}
 	if now := r.WrappingOf(record.Group, ""); now.Round > record.Round {
-		if err := r.rewrap(ctx, record, now, forTenants); err != nil {
+		if err := r.rewrap(ctx, record, now, forTenants, warn); err != nil {
 			return err
 		}
 		record.Wrapping = now
-		return r.keepUp(ctx, record)
+		return r.keepUp(ctx, record, warn)
 	}
 	return nil
 }
@@ -112,17 +112,21 @@ func (r *Ring) WrappingOf(group, own string) Wrapping {
 	return Wrapping{KMS: g.KMS, Group: group, Round: g.Round}
 }
 
+// A Warning is given between the claim of a key's head and its change. Whoever hears it and then settles that head either
+// finds the change or prevents it, even if nothing more is heard. It may be nil.
+type Warning func(context.Context) error
+
 // Rewrap puts one key under another master key, or under the latest version of the same. The caller then notes the change in the cluster record.
-func (r *Ring) Rewrap(ctx context.Context, record Record, to Wrapping) error {
-	err := r.rewrap(ctx, record, to, forTenants)
+func (r *Ring) Rewrap(ctx context.Context, record Record, to Wrapping, warn Warning) error {
+	err := r.rewrap(ctx, record, to, forTenants, warn)
 	if record.Wrapping = to; err == nil && !to.Own {
-		err = r.keepUp(ctx, record)
+		err = r.keepUp(ctx, record, warn)
 	}
 	return err
 }
 
 // rewrap never brings back a key that has been shredded meanwhile. A rotation doesn't undo a later change either.
-func (r *Ring) rewrap(ctx context.Context, record Record, to Wrapping, why purpose) error {
+func (r *Ring) rewrap(ctx context.Context, record Record, to Wrapping, why purpose, warn Warning) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*callWait)
 	defer cancel()
 	key, err := r.services.unwrap(ctx, record, why) // and not from memory, or a customer's denial could be evaded
@@ -138,8 +142,11 @@ func (r *Ring) rewrap(ctx context.Context, record Record, to Wrapping, why purpo
 		if err != nil || now.Shredded || why == forRotation && (now.Round > to.Round || (now.Own || to.Own) && now.Wrapping != record.Wrapping) {
 			return head, err
 		}
+		if warn != nil {
+			err = warn(ctx)
+		}
 		next.At = r.after(now.At)
-		return next.Head(), nil
+		return next.Head(), err
 	})
 	return err
 }

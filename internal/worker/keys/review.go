@@ -4,13 +4,16 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"paddock/internal/base/crypt"
+	"paddock/internal/base/lease"
 	"paddock/internal/base/parallel"
+	"paddock/internal/storage"
 	"paddock/internal/worker/keys/kms"
 )
 
@@ -118,10 +121,15 @@ func (r *Ring) withdrawKey(h *held, why error) {
 
 // rereadChanged brings the records up to the cluster's changes. One that can't be read now is tried again at the next review.
 func (r *Ring) rereadChanged(ctx context.Context, all []*held) {
-	changes := r.cfg.Records.Current().KeyChanges
+	changes := r.cfg.Records.Current().KeyNews()
+	wentBack := changes.Era != r.era
+	r.era = changes.Era
 	r.mu.Lock()
 	var stale []*held
 	for _, h := range all {
+		if wentBack {
+			h.changes = math.MaxUint64 // since which nothing is known
+		}
 		if h.changes == changes.Count {
 			continue
 		}
@@ -141,7 +149,7 @@ func (r *Ring) reread(ctx context.Context, some []*held) {
 	defer cancel()
 	changes := r.changes()
 	_ = parallel.Each(checksAtOnce, some, func(h *held) error {
-		record, err := read(ctx, r.cfg.Storage, r.recordOf(h).Name)
+		record, err := r.readAgain(ctx, r.recordOf(h))
 		if err != nil {
 			return err
 		}
@@ -154,6 +162,32 @@ func (r *Ring) reread(ctx context.Context, some []*held) {
 		h.record, h.changes = record, changes
 		return nil
 	})
+}
+
+// readAgain waits for a change that has begun, since its [Warning] may be all that is heard of it.
+// If storage has lost the record, it stores it again: the tenant may be committing what nothing else would open.
+func (r *Ring) readAgain(ctx context.Context, was Record) (Record, error) {
+	state, err := r.cfg.Storage.Read(ctx, was.Name)
+	head := state.Head
+	switch {
+	case err != nil:
+	case head.Lease == 0:
+		head, err = storage.Update(ctx, r.cfg.Storage, was.Name, func(_ lease.Number, found lease.Head) (lease.Head, error) {
+			if found.Lease != 0 {
+				return found, nil
+			}
+			return was.Head(), nil
+		})
+		if err == nil && !was.Own {
+			err = r.keepUp(ctx, was, nil)
+		}
+	case state.Promised > head.Lease:
+		head, err = storage.SettledHead(ctx, r.cfg.Storage, was.Name)
+	}
+	if err != nil {
+		return was, err
+	}
+	return Parse(was.Name, head)
 }
 
 // check tries the master key of some keys, on one of them. It says whether that settles it until the next check is due.

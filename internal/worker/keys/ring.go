@@ -63,6 +63,7 @@ type Ring struct {
 	failures map[crypt.KeyID]failure
 
 	checked  map[string]time.Time // when each master key was last found allowed. Only [Ring.Review] uses it
+	era      uint32               // of the last review
 	withdraw prometheus.Counter
 }
 

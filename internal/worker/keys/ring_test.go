@@ -207,7 +207,7 @@ func TestOnlyADenialOfItsPresentMasterKeyWithdrawsAKey(t *testing.T) {
 	}
 
 	w.aws.Fail("first", "")
-	w.must(w.ring("other").Rewrap(t.Context(), w.stored("leaves", leaves), Wrapping{KMS: w.master("next"), Own: true})) // with no word to the writer
+	w.must(w.ring("other").Rewrap(t.Context(), w.stored("leaves", leaves), Wrapping{KMS: w.master("next"), Own: true}, nil)) // with no word to the writer
 	w.aws.Fail("first", "DisabledException")
 	w.review("writer", false, stays, leaves, own)
 	if api.CodeOf(stays.Withdrawn()) != api.KeyDenied || leaves.Withdrawn() != nil || own.Withdrawn() != nil {
@@ -217,7 +217,7 @@ func TestOnlyADenialOfItsPresentMasterKeyWithdrawsAKey(t *testing.T) {
 		t.Fatalf("it gives %v, or has lost its wrapped key", err)
 	}
 
-	w.must(w.ring("other").Rewrap(t.Context(), w.stored("own", own), Wrapping{KMS: w.master("customer"), Own: true}))
+	w.must(w.ring("other").Rewrap(t.Context(), w.stored("own", own), Wrapping{KMS: w.master("customer"), Own: true}, nil))
 	w.changed("own")
 	w.aws.Fail("customer", "AccessDeniedException")
 	if w.review("writer", false, own); api.CodeOf(own.Withdrawn()) != api.KeyDenied {
@@ -235,7 +235,7 @@ func TestARotationMissesNoKeyAndBringsNoneBack(t *testing.T) {
 	if w.review("writer", true); api.CodeOf(shredded.Withdrawn()) != api.KeyDenied {
 		t.Errorf("a worker keeps a shredded key")
 	}
-	w.must(w.ring("other").Rewrap(t.Context(), listed, Wrapping{KMS: w.master("own"), Own: true}))
+	w.must(w.ring("other").Rewrap(t.Context(), listed, Wrapping{KMS: w.master("own"), Own: true}, nil))
 
 	before := w.Current()
 	w.order("next")
@@ -263,6 +263,47 @@ func TestARotationMissesNoKeyAndBringsNoneBack(t *testing.T) {
 	w.record = before // as in a cluster that is restored from an earlier snapshot
 	if g := w.sweep(); g.KMS != w.master("next") {
 		t.Errorf("a record that has gone back stays at %s", g.KMS)
+	}
+}
+
+func TestAWorkerFollowsAChangeOfWhichOnlyTheWarningIsHeard(t *testing.T) {
+	for _, overtaken := range []bool{false, true} {
+		w := newWorld(t)
+		key, warned := w.mint("acme", Origin{}), false
+		err := w.ring("other").Rewrap(t.Context(), w.stored("acme", key), Wrapping{KMS: w.master("own"), Own: true}, func(context.Context) error {
+			if warned {
+				return errors.New("the worker has died")
+			}
+			if w.changed("acme"); overtaken {
+				w.review("writer", false, key)
+			}
+			warned = true
+			return nil
+		})
+		w.review("writer", false, key)
+		writer := w.ring("writer")
+		if known, stored := writer.recordOf(writer.held[key.ID()]), w.stored("acme", key); known.KMS != stored.KMS || stored.Own == overtaken {
+			t.Errorf("after %v the writer checks %s, and storage has %s", err, known.KMS, stored.KMS)
+		}
+	}
+}
+
+func TestAnOpenTenantsKeyIsStoredAgainAfterALoss(t *testing.T) {
+	w := newWorld(t)
+	key := w.mint("acme", Origin{})
+	w.order("next")
+	before := w.sweep()
+	w.storage = memory.New()
+	w.ring("writer").cfg.Storage = w.storage
+	_, _ = w.Update(t.Context(), func(r *cluster.Record) error { r.NoteOldCopy(); return nil })
+	if after := w.Current().Encryption[""]; before.ClearAt.IsZero() || !after.ClearAt.IsZero() || after.Wrapped == after.Round {
+		t.Errorf("the loss has taken the group from %+v to %+v", before, after)
+	}
+
+	w.review("writer", false, key)
+	w.aws.Fail("first", "NotFoundException")
+	if _, err := w.ring("fresh").Key(t.Context(), "acme", key.ID(), nil); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -79,7 +79,7 @@ func (s *Sweeper) Run(ctx context.Context) {
 }
 
 func ordered(now, before *cluster.Record) bool {
-	return !maps.EqualFunc(now.Encryption, before.Encryption, func(a, b cluster.Encryption) bool { return a.Round == b.Round })
+	return now.KeyNews().Era != before.KeyNews().Era || !maps.EqualFunc(now.Encryption, before.Encryption, func(a, b cluster.Encryption) bool { return a.Round == b.Round })
 }
 
 // due returns the groups that need a sweep. One that is clear gets a last one, for a head that reached storage after its creation had failed.
@@ -95,6 +95,7 @@ func (s *Sweeper) due(record *cluster.Record) map[string]cluster.Encryption {
 type sweep struct {
 	*Sweeper
 	groups map[string]cluster.Encryption
+	era    uint32
 	work   errgroup.Group
 
 	mu      sync.Mutex
@@ -110,7 +111,7 @@ func (s *Sweeper) Sweep(ctx context.Context) (busy bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	p := &sweep{Sweeper: s, groups: s.due(record), left: map[string]*api.EncryptionLeft{}, needing: map[string][]string{}, later: map[string]Wrapping{}, worked: map[string]bool{}}
+	p := &sweep{Sweeper: s, groups: s.due(record), era: record.KeyNews().Era, left: map[string]*api.EncryptionLeft{}, needing: map[string][]string{}, later: map[string]Wrapping{}, worked: map[string]bool{}}
 	p.work.SetLimit(min(max(sweptPerWorker*s.Ring.cfg.Workers(), fewestSwept), mostSwept))
 	for group := range p.groups {
 		p.left[group] = new(api.EncryptionLeft)
@@ -212,7 +213,7 @@ func (p *sweep) rotateOne(ctx context.Context, group string, g cluster.Encryptio
 		return
 	}
 	p.work.Go(func() error {
-		if err := p.Ring.rewrap(ctx, record, to, forRotation); err != nil {
+		if err := p.Ring.rewrap(ctx, record, to, forRotation, nil); err != nil {
 			p.count(group, record.TenantName(), func(l *api.EncryptionLeft) *int { return &l.Keys }, err)
 		}
 		return nil
@@ -355,7 +356,7 @@ func (p *sweep) report(ctx context.Context, began time.Time) error {
 	_, err := p.Ring.cfg.Records.Update(ctx, func(r *cluster.Record) error {
 		for group, next := range changed {
 			was := r.Encryption[group]
-			if was.Round != p.groups[group].Round { // the next pass is for that order
+			if was.Round != p.groups[group].Round || r.KeyNews().Era != p.era { // the next pass is for that
 				was.HadPlain = was.HadPlain || next.HadPlain
 				next = was
 			} else if was.Wrapped != next.Wrapped && next.Rotated {

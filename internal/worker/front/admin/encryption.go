@@ -26,6 +26,7 @@ import (
 
 const (
 	maxKeyBackups = 16
+	keysAtOnce    = 16
 	sampleWait    = 6 * time.Second
 )
 
@@ -97,7 +98,7 @@ func (t *Tenants) GroupEncryption(ctx context.Context, name string) (api.GroupEn
 func keyBackups(r *cluster.Record) []api.KeyBackup {
 	all := slices.Clone(r.KeyBackups)
 	for i := range all {
-		all[i].Current = all[i].Changes >= r.KeyChanges.Count
+		all[i].Current = all[i].Changes >= r.KeyChanges.Count && all[i].Era == r.KeyNews().Era
 	}
 	return all
 }
@@ -130,6 +131,7 @@ func describeEncryption(r *cluster.Record, group string, now time.Time) api.Grou
 	say(!g.ClearAt.IsZero() && !g.ClearAt.After(now), "No plain copy is left in the cluster.")
 	for _, b := range keyBackups(r) {
 		say(!b.Current && g.Rotated, "The keys' backup at %s has yet to follow, so keep the earlier master key.", b.Where)
+		say(b.Lost.Count > 0 && g.Rotated, "%s", b.LostSummary())
 	}
 	d.Summary = strings.Join(said, " ")
 	return d
@@ -213,7 +215,8 @@ func (t *Tenants) SetTenantKey(ctx context.Context, name string, master api.Mast
 		if err := t.rewrapRelatives(ctx, record, master.KMS); err != nil {
 			return d, err
 		}
-		if err := cmp.Or(t.Fleet.Ring.Rewrap(ctx, record, to), t.noteKeyChange(ctx, name)); err != nil {
+		warn := func(ctx context.Context) error { return t.storeKeyChange(ctx, name) }
+		if err := cmp.Or(t.Fleet.Ring.Rewrap(ctx, record, to, warn), t.noteKeyChange(ctx, name)); err != nil {
 			return d, err
 		}
 	}
@@ -230,14 +233,19 @@ func (t *Tenants) rewrapRelatives(ctx context.Context, of keys.Record, master st
 	if err != nil {
 		return err
 	}
-	const atOnce = 16
-	all, err := parallel.TryMap(ctx, atOnce, append(names, of.TenantName()), t.keysOf)
-	relatives := slices.DeleteFunc(slices.Concat(all...), func(r keys.Record) bool { return r.Name == of.Name || !r.Own || !kms.Same(r.KMS, of.KMS) })
+	all, err := parallel.TryMap(ctx, keysAtOnce, append(names, of.TenantName()), t.keysOf)
+	behind := func(r keys.Record) bool { return r.Own && kms.Same(r.KMS, of.KMS) }
+	relatives := slices.DeleteFunc(slices.Concat(all...), func(r keys.Record) bool {
+		return r.Name == of.Name || !behind(r) && !kms.Same(r.KMS, master) // an earlier try may have moved one, and not noted that
+	})
 	if err != nil || len(relatives) == 0 {
 		return err
 	}
-	err = parallel.Try(ctx, atOnce, relatives, func(ctx context.Context, r keys.Record) error {
-		err := t.Fleet.Ring.Rewrap(ctx, r, t.Fleet.Ring.WrappingOf(r.Group, master))
+	err = parallel.Try(ctx, keysAtOnce, relatives, func(ctx context.Context, r keys.Record) error {
+		if !behind(r) {
+			return nil
+		}
+		err := t.Fleet.Ring.Rewrap(ctx, r, t.Fleet.Ring.WrappingOf(r.Group, master), nil)
 		if errors.Is(err, kms.ErrRetired) || errors.Is(err, kms.ErrWrong) { // the earlier master key no longer opens it either
 			return nil
 		}
@@ -261,17 +269,23 @@ func (t *Tenants) prepareMaster(ctx context.Context, master string) error {
 func (t *Tenants) noteKeyChange(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storageWait)
 	defer cancel()
-	_, err := t.Fleet.Records.Update(ctx, func(r *cluster.Record) error {
-		r.KeyChanges.Note(name)
-		return nil
-	})
+	err := t.storeKeyChange(ctx, name)
 	if err == nil {
 		t.Fleet.announce(ctx)
 	}
 	return err
 }
 
+func (t *Tenants) storeKeyChange(ctx context.Context, name string) error {
+	_, err := t.Fleet.Records.Update(ctx, func(r *cluster.Record) error {
+		r.KeyChanges.Note(name)
+		return nil
+	})
+	return err
+}
+
 // ListKeys returns a page of the records of wrapped keys, for their backup: of all tenants, or of those that have had one name.
+// It settles those of one name, which a [keys.Warning] may be about.
 func (t *Tenants) ListKeys(ctx context.Context, tenant, after string) (api.StoredList, error) {
 	q := storage.Query{Prefix: storage.KeyPrefix, After: after, Limit: maxPage}
 	if tenant != "" {
@@ -283,8 +297,13 @@ func (t *Tenants) ListKeys(ctx context.Context, tenant, after string) (api.Store
 	return read(ctx, func(ctx context.Context) (api.StoredList, error) {
 		list := api.StoredList{Names: []api.Stored{}}
 		for page, err := range storage.Pages(ctx, t.Storage, q) {
-			for _, e := range page.Entries {
-				list.Names = append(list.Names, api.Stored{Name: e.Name, Head: e.Head.Append(nil)})
+			if err == nil && len(page.Entries) > 0 {
+				list.Names, err = parallel.TryMap(ctx, keysAtOnce, page.Entries, func(ctx context.Context, e storage.Entry) (_ api.Stored, err error) {
+					if tenant != "" && !e.Head.Deleted {
+						e.Head, err = storage.SettledHead(ctx, t.Storage, e.Name)
+					}
+					return api.Stored{Name: e.Name, Head: e.Head.Append(nil)}, err
+				})
 			}
 			if err != nil || len(list.Names) > 0 {
 				return list, err
@@ -295,9 +314,9 @@ func (t *Tenants) ListKeys(ctx context.Context, tenant, after string) (api.Store
 }
 
 // KeyChanges says which keys have changed lately.
-func (t *Tenants) KeyChanges(ctx context.Context) (cluster.KeyChanges, error) {
+func (t *Tenants) KeyChanges(ctx context.Context) (cluster.KeyNews, error) {
 	err := t.refresh(ctx)
-	return t.Record().KeyChanges, err
+	return t.Record().KeyNews(), err
 }
 
 // StoredKey returns one of those.
@@ -317,7 +336,12 @@ func (f *Fleet) NoteKeyBackup(ctx context.Context, note api.KeyBackup) (api.KeyB
 	if note.Where, note.Current = brief(note.Where), false; note.Where == "" || note.EveryS < 0 || note.EveryS > maxTokenLife {
 		return note, api.Errorf(api.BadRequest, "a copy of the keys needs a place, and every_s from 0 to %d", maxTokenLife)
 	}
-	if slices.Contains(f.Records.Current().KeyBackups, note) {
+	if l := note.Lost; len(l.Tenants) > api.MaxLostNames || len(l.KMS) > api.MaxLostNames ||
+		slices.ContainsFunc(l.Tenants, func(name string) bool { return !lease.ValidName(name) }) ||
+		slices.ContainsFunc(l.KMS, func(master string) bool { _, err := kms.Parse(master); return err != nil }) {
+		return note, api.Errorf(api.BadRequest, "lost may name up to %d tenants, and as many master keys", api.MaxLostNames)
+	}
+	if slices.ContainsFunc(f.Records.Current().KeyBackups, note.Equal) {
 		return note, nil
 	}
 	return note, f.update(ctx, func(r *cluster.Record) error {

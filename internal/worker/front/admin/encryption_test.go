@@ -2,19 +2,27 @@ package admin
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"paddock/api"
 	"paddock/internal/base/crypt"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
+	"paddock/internal/base/level/leveltest"
 	"paddock/internal/cluster"
+	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
 	"paddock/internal/storage/storagetest"
 	"paddock/internal/worker/keys"
-	"paddock/internal/worker/pages"
+	"paddock/internal/worker/pages/pagestest"
 	"paddock/internal/worker/tenant/provision"
 )
 
@@ -29,27 +37,38 @@ func (k lateKeys) ForNew(ctx context.Context, name string, head lease.Head, from
 	return k.Ring.ForNew(ctx, name, head, from)
 }
 
-func TestATenantThatWasOnItsWayWhenItsGroupWasEncryptedIsConvertedAtOnce(t *testing.T) {
-	must := func(err error) {
+// keyedTenants returns the administration of a lone worker.
+func keyedTenants(t *testing.T, stored storage.Storage) (_ *Tenants, must func(error)) {
+	must = func(err error) {
 		t.Helper()
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
+	leveltest.AtOldest(t)
+	level.Own.Learn(level.Fourth.Stamp())
 	node, err := cluster.Join(cluster.Config{Name: "w", Role: cluster.Worker, Dir: t.TempDir(), Listen: "127.0.0.1:0", Cluster: storagetest.Cluster, Secret: []byte("a secret for tests only")})
 	must(err)
-	defer node.Close()
-	stored := memory.New()
+	t.Cleanup(func() { node.Close() })
 	records, err := node.OpenRecord(t.Context(), stored)
 	must(err)
-	cache, err := pages.NewCache(pages.Config{Storage: stored, Dir: t.TempDir(), MemoryBytes: 1 << 20, DiskBytes: 1 << 20})
-	must(err)
-	defer cache.Close()
 	<-records.Enrolled()
+	cache := pagestest.NewCache(t, stored)
 	ring := keys.New(keys.Config{Storage: stored, Records: records, Workers: func() int { return 1 }, Logger: slog.New(slog.DiscardHandler)})
-	fleet, converted := NewFleet(FleetConfig{Node: node, Records: records, Ring: ring}), false
+	tenants := &Tenants{
+		Storage: stored, Pages: cache, Provisioner: provision.New(stored, cache, "", nil), Record: records.Current,
+		Fleet: NewFleet(FleetConfig{Node: node, Records: records, Ring: ring}),
+	}
+	tenants.Provisioner.Keys = ring
+	return tenants, must
+}
+
+func TestATenantThatWasOnItsWayWhenItsGroupWasEncryptedIsConvertedAtOnce(t *testing.T) {
+	stored, converted := memory.New(), false
+	tenants, must := keyedTenants(t, stored)
+	ring, records := tenants.Fleet.Ring, tenants.Fleet.Records
 	sweeper := keys.Sweeper{
-		Ring: ring, Files: stored, Unready: fleet.Unready,
+		Ring: ring, Files: stored, Unready: tenants.Fleet.Unready,
 		Convert: func(context.Context, string, lease.TenantID) error { converted = true; return nil },
 	}
 	sweep := func() {
@@ -59,7 +78,6 @@ func TestATenantThatWasOnItsWayWhenItsGroupWasEncryptedIsConvertedAtOnce(t *test
 	says := func(group, words string) bool {
 		return strings.Contains(describeEncryption(records.Current(), group, time.Now()).Summary, words)
 	}
-	tenants := Tenants{Storage: stored, Pages: cache, Provisioner: provision.New(stored, cache, "", nil), Record: records.Current, Fleet: fleet}
 	tenants.Provisioner.Keys = lateKeys{ring, func() {
 		_, err := records.Update(t.Context(), func(r *cluster.Record) error {
 			order := cluster.Encryption{KMS: "file:///master", Since: time.Now(), Round: 1}
@@ -72,11 +90,46 @@ func TestATenantThatWasOnItsWayWhenItsGroupWasEncryptedIsConvertedAtOnce(t *test
 		}
 	}}
 
-	_, err = tenants.Create(t.Context(), "acme", api.CreateTenant{})
+	_, err := tenants.Create(t.Context(), "acme", api.CreateTenant{})
 	if must(err); says("", "No plain copy") {
 		t.Error("the status misses it")
 	}
 	if sweep(); !converted || says("", "These workers") {
 		t.Errorf("after the next sweep it is converted: %v, and the status has %+v", converted, records.Current().Encryption)
+	}
+}
+
+func TestAKeysBackupHearsOfAChangeWhoseCommandHasFailed(t *testing.T) {
+	var armed, cut atomic.Bool // the record goes out of reach as the key changes
+	tenants, must := keyedTenants(t, storage.Intercept(memory.New(), func(ctx context.Context, call storage.Call, run func(context.Context) error) error {
+		if call.Name == storage.RecordName && cut.Load() {
+			return errors.New("out of reach")
+		}
+		if armed.Load() && storage.IsKey(call.Name) && call.Kind == "publish" {
+			cut.Store(true)
+		}
+		return run(ctx)
+	}))
+	master := func() api.MasterKey {
+		path := filepath.Join(t.TempDir(), "master")
+		must(os.WriteFile(path, []byte(rand.Text()+rand.Text()), 0o600))
+		return api.MasterKey{KMS: "file://" + path}
+	}
+	_, err := tenants.EncryptGroup(t.Context(), "", master())
+	must(err)
+	_, err = tenants.Create(t.Context(), "acme", api.CreateTenant{})
+	must(err)
+	copied := tenants.Record().KeyChanges.Count
+	_, err = tenants.Fleet.NoteKeyBackup(t.Context(), api.KeyBackup{Where: "/keys", Changes: copied})
+	must(err)
+
+	armed.Store(true)
+	_, failure := tenants.SetTenantKey(t.Context(), "acme", master())
+	key, err := tenants.TenantKey(t.Context(), "acme")
+	if must(err); failure == nil || !key.Own {
+		t.Fatalf("the command gave %v, and left %+v", failure, key)
+	}
+	if names, _ := tenants.Record().KeyChanges.Since(copied); len(names) == 0 || names[0] != "acme" || keyBackups(tenants.Record())[0].Current {
+		t.Errorf("the backup is told of %q, and the status has %+v", names, keyBackups(tenants.Record()))
 	}
 }
