@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"runtime"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -43,6 +45,34 @@ func ReserveCores(n int) ([]string, error) {
 	}
 	runtime.SetDefaultGOMAXPROCS()
 	return pinTo(theirs), nil
+}
+
+// Occupy runs so many busy loops on each of a process's cores, until stop is called.
+func Occupy(pid, each int) (stop func(), _ error) {
+	var loops []*exec.Cmd
+	stop = func() {
+		for _, loop := range loops {
+			_ = loop.Process.Kill() // fails only if it has ended
+			_ = loop.Wait()         // which says that it was killed
+		}
+	}
+	var theirs unix.CPUSet
+	if err := unix.SchedGetaffinity(pid, &theirs); err != nil {
+		return stop, err
+	}
+	for i := 0; len(loops) < each*theirs.Count(); i++ {
+		core := i / each
+		if !theirs.IsSet(core) {
+			continue
+		}
+		loop := exec.Command("taskset", "--cpu-list", strconv.Itoa(core), "sh", "-c", "while :; do :; done")
+		loop.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		if err := loop.Start(); err != nil {
+			return stop, err
+		}
+		loops = append(loops, loop)
+	}
+	return stop, nil
 }
 
 // Cores returns how many are set aside for servers, or 0.

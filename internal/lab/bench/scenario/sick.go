@@ -37,6 +37,7 @@ type sickness struct {
 	victims   []string
 	longestMS float64 // that any request may wait
 	lossless  bool    // no request may be refused
+	mayStay   bool    // the victims needn't go out of service
 	harm      func(r sickRun) (heal func())
 }
 
@@ -45,12 +46,13 @@ var (
 	lastZone, twoZones = []string{"worker-2", "worker-5"}, []string{"worker-1", "worker-2"}
 
 	sicknesses = map[string]sickness{
-		"stall": {twoZones, 5000, false, sickRun.stall},
-		"disk":  {twoZones, 5000, true, sickRun.slowDisks},
-		"cap":   {lastZone, 5000, true, func(r sickRun) func() { r.network.ToggleCap(); return r.network.ToggleCap }},
-		"flap":  {lastZone, 2000, true, sickRun.flap},
-		"noisy": {nil, 1000, true, sickRun.steal},
-		"none":  {nil, 1000, true, func(sickRun) func() { return func() {} }},
+		"stall": {twoZones, 5000, false, false, sickRun.stall},
+		"disk":  {twoZones, 5000, true, false, sickRun.slowDisks},
+		"cap":   {lastZone, 5000, true, false, func(r sickRun) func() { r.network.ToggleCap(); return r.network.ToggleCap }},
+		"flap":  {lastZone, 2000, true, false, sickRun.flap},
+		"noisy": {nil, 1000, true, false, sickRun.steal},
+		"share": {[]string{"worker-1"}, 5000, true, true, sickRun.share},
+		"none":  {nil, 1000, true, false, func(sickRun) func() { return func() {} }},
 	}
 )
 
@@ -58,7 +60,10 @@ var (
 func (c Sick) Run(ctx context.Context, lab bench.Lab) (Report, error) {
 	how, known := sicknesses[c.Fault]
 	if !known || c.Mbit <= 0 || lab.Cluster.Workers != 0 {
-		return Report{}, errors.New("--fault must be stall, disk, cap, flap, noisy or none, --mbit must be over 0, and there are always six workers")
+		return Report{}, errors.New("--fault must be stall, disk, cap, flap, noisy, share or none, --mbit must be over 0, and there are always six workers")
+	}
+	if c.Fault == "share" && lab.Cores() == 0 {
+		return Report{}, errors.New("--fault share needs --cores, so that each worker has its own")
 	}
 	lab.Cluster.Workers = 2 * zones.Count
 	if err := errors.Join(c.validate(), lab.IsolateWorkers()); err != nil {
@@ -135,6 +140,15 @@ func (r sickRun) steal() (heal func()) {
 		})
 	}
 	return func() { end(); hosts.Wait() }
+}
+
+// share has other programs take up to two thirds of the victim's cores.
+func (r sickRun) share() (heal func()) {
+	heal, err := bench.Occupy(r.deployment.Node(r.victims[0]).PID(), 2)
+	if err != nil {
+		r.Log.Print(err)
+	}
+	return heal
 }
 
 // flap silences the last zone for one second in two.
@@ -225,7 +239,9 @@ func (r sickRun) play(ctx context.Context, parties []*party) {
 	for _, p := range parties {
 		go p.Stop()
 	}
-	r.atLeast("sick workers that are out", out[true], float64(len(r.victims)))
+	if !r.mayStay {
+		r.atLeast("sick workers that are out", out[true], float64(len(r.victims)))
+	}
 	r.note("tenants that were handed over", r.handedOver(ctx))
 	r.atMost("healthy workers that are out", out[false], 0)
 	r.report.Errors = map[string]load.Errors{}
