@@ -92,8 +92,8 @@ func (j *Judge) observeOut(v Vitals, peers Peers, now time.Duration) {
 		j.weigh(-1)
 	}
 	term := j.term
-	if peers.Typical.Busy > strained {
-		term = min(term, firstProbation) // the others need its help
+	if peers.Upper.Busy > strained {
+		term = min(term, firstProbation) // the others need its help, and wouldn't let it go now
 	}
 	switch {
 	case j.evidence >= relapseAfter:

@@ -168,6 +168,20 @@ func TestOverloadedPeersCutALongProbationShort(t *testing.T) {
 	}
 }
 
+func TestAQuarterOfFullPeersCallBackOnlyAWorkerThatIsWell(t *testing.T) {
+	busy, full := well.with(func(v *Vitals) { v.Busy = 0.74 }), well.with(func(v *Vitals) { v.Busy = 0.89 })
+	peers := Summarize([]Vitals{busy, busy, busy, busy, busy, full, full, full})
+	for own, stays := range map[Vitals]bool{well: false, slowDisk: true} {
+		j := Judge{Wary: true, why: "slow", term: time.Hour}
+		for now := Window; now <= firstProbation; now += Window {
+			j.Observe(own, peers, now)
+		}
+		if (j.why != "") != stays {
+			t.Errorf("with %+v: %+v", own, j)
+		}
+	}
+}
+
 func TestHiccupsEvictNobody(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	// One second in a hundred by chance, and three in a row every minute.
