@@ -84,7 +84,8 @@ type Load struct {
 	CPUSeconds float64     `json:"cpu_seconds"` // since the process started
 	Cores      float64     `json:"cores"`       // that it may use
 
-	Stolen float64 `json:"stolen,omitempty" leveltest:"zero"` // how many of those cores the machine's host has taken lately
+	Taken float64       `json:"taken,omitempty" leveltest:"zero"` // those of its other cores that haven't lately been idle
+	Queue time.Duration `json:"queue,omitempty" leveltest:"zero"` // for which short work has waited for a core, on average, in each of the last few seconds
 }
 
 // A TenantLoad is one tenant's share of a [Load].
@@ -155,7 +156,8 @@ type loadMeter struct {
 
 	mu           sync.Mutex
 	older, newer cpuSample
-	stolen       float64 // a share of the machine
+	taken        float64
+	queues       [3]time.Duration // the latest first
 }
 
 type cpuSample struct{ age, used time.Duration }
@@ -174,14 +176,22 @@ func (n *Node) tellLoad(r *peer.Request) error {
 	load.ClientUses = n.clientUses.report()
 	load.PeerCertificate, load.PeerCertificateExpiring = n.session.identity.Judge(time.Now())
 	load.Levels, load.Level = n.Level().Range, n.Level().Now()
-	var usage syscall.Rusage
-	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-		return err
-	}
-	now := cpuSample{time.Since(processStart), time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
-	load.CPU, load.CPUSeconds, load.Cores = m.coresInUse(now), now.used.Seconds(), float64(threads.Cores())
-	load.Stolen = m.stolenShare() * load.Cores
+	cores := n.CoreLoad()
+	load.CPU, load.Cores, load.Taken, load.Queue, load.CPUSeconds = cores.CPU, cores.Cores, cores.Taken, cores.Queue, cpuTime().Seconds()
 	return r.Reply(encode(load))
+}
+
+// CoreLoad returns what this node's load says of its cores.
+func (n *Node) CoreLoad() placement.Load {
+	load := placement.Load{CPU: n.loads.coresInUse(cpuSample{time.Since(processStart), cpuTime()}), Cores: float64(threads.Cores())}
+	load.Taken, load.Queue = n.loads.crowding()
+	return load
+}
+
+func cpuTime() time.Duration {
+	var r syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &r) // fails only for a bad argument
+	return time.Duration(r.Utime.Nano() + r.Stime.Nano())
 }
 
 // unreached returns the nodes that don't answer now. What the transport remembers wouldn't do, since it notices a cut only on a link in use.
@@ -203,15 +213,18 @@ func (m *loadMeter) coresInUse(now cpuSample) float64 {
 	return float64(now.used-m.older.used) / float64(max(now.age-m.older.age, 1))
 }
 
-// noteStolen is called every second, and averages over about five.
-func (m *loadMeter) noteStolen(share float64) {
+// endWindow is called every second. It averages the cores that were taken over about five.
+func (m *loadMeter) endWindow(taken float64, queue time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.stolen += (share - m.stolen) / 5
+	m.taken += (taken - m.taken) / 5
+	copy(m.queues[1:], m.queues[:])
+	m.queues[0] = queue
 }
 
-func (m *loadMeter) stolenShare() float64 {
+// crowding takes the shortest of the last queues, so that a pause or a burst doesn't count.
+func (m *loadMeter) crowding() (taken float64, queue time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.stolen
+	return m.taken, slices.Min(m.queues[:])
 }

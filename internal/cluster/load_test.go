@@ -3,6 +3,8 @@ package cluster
 import (
 	"testing"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 func TestCoresInUseIsAnAverageHoweverOftenItIsAsked(t *testing.T) {
@@ -21,21 +23,29 @@ func TestCoresInUseIsAnAverageHoweverOftenItIsAsked(t *testing.T) {
 	}
 }
 
-func TestStolenTimeIsAShareOfTheWholeMachineAndOneBadSecondCountsLittle(t *testing.T) {
+func TestCoresAreTakenOnlyIfTheMachineHasNoneIdle(t *testing.T) {
+	for want, machine := range map[float64]procfs.CPUStat{3: {User: 4, SoftIRQ: 1, Steal: 2, Idle: 1}, 0: {User: 50, Idle: 14}} {
+		before := usage{at: time.Unix(0, 0)}
+		now := usage{at: time.Unix(1, 0), cpu: 4 * time.Second, machine: machine}
+		if got := now.taken(before, 8); got != want {
+			t.Errorf("%v of 8 cores are taken with %+v", got, machine)
+		}
+		if now.machine = before.machine; now.taken(before, 8) != 0 {
+			t.Error("cores are taken on a machine that says nothing")
+		}
+	}
+}
+
+func TestTwoBadSecondsCountLittle(t *testing.T) {
 	var meter loadMeter
-	var before, now usage
-	now.machine.User, now.machine.Idle, now.machine.Steal = 3, 1, 4
-	meter.noteStolen(now.stolen(before))
-	if got := meter.stolenShare(); got > 0.15 {
-		t.Errorf("%v after a second", got)
+	for second := 1; second <= 16; second++ {
+		meter.endWindow(4, time.Second)
+		if taken, queue := meter.crowding(); (queue > 0) != (second > 2) || second <= 2 && taken > 1.5 || second == 16 && taken < 3.8 {
+			t.Errorf("after %d s, %v cores are taken, and the queue is %v", second, taken, queue)
+		}
 	}
-	for range 15 {
-		meter.noteStolen(now.stolen(before))
-	}
-	if got := meter.stolenShare(); got < 0.45 || got > 0.5 {
-		t.Errorf("%v after 16 seconds", got)
-	}
-	if got := before.stolen(before); got != 0 {
-		t.Errorf("%v on a machine that says nothing", got)
+	meter.endWindow(4, 0)
+	if _, queue := meter.crowding(); queue != 0 {
+		t.Errorf("a queue of %v once it has gone", queue)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"paddock/internal/base/health"
+	"paddock/internal/base/loop"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/pulse"
 	"paddock/internal/base/threads"
@@ -27,13 +28,14 @@ type usage struct {
 	cpu       time.Duration
 	diskBytes int64
 	machine   procfs.CPUStat
+	loop      loop.Totals
 	peer.Traffic
 }
 
 func (n *Node) usage() usage {
 	var r syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &r) // fails only for a bad argument
-	return usage{time.Now(), time.Duration(r.Utime.Nano() + r.Stime.Nano()), 512 * (r.Inblock + r.Oublock), n.machineCPU(), n.peers.Traffic()}
+	return usage{time.Now(), time.Duration(r.Utime.Nano() + r.Stime.Nano()), 512 * (r.Inblock + r.Oublock), n.machineCPU(), loop.Measure(), n.peers.Traffic()}
 }
 
 // machineCPU returns how the machine has spent its time, or zeros if that says nothing of the room for
@@ -50,27 +52,33 @@ func (n *Node) machineCPU() procfs.CPUStat {
 	return stat.CPUTotal
 }
 
-// machineBusy counts time that the machine's host took, but not that of processes which yield to all others.
-func (u usage) machineBusy(before usage) float64 {
+// machineTime returns the seconds of all cores. Time that the machine's host took is busy, but not that of processes which yield to all others.
+func (u usage) machineTime(before usage) (busy, idle float64) {
 	used := func(s procfs.CPUStat) float64 { return s.User + s.System + s.IRQ + s.SoftIRQ + s.Steal }
 	free := func(s procfs.CPUStat) float64 { return s.Idle + s.Iowait + s.Nice }
-	busy, idle := used(u.machine)-used(before.machine), free(u.machine)-free(before.machine)
+	return used(u.machine) - used(before.machine), max(free(u.machine)-free(before.machine), 0)
+}
+
+func (u usage) machineBusy(before usage) float64 {
+	busy, idle := u.machineTime(before)
 	if busy <= 0 {
 		return 0
 	}
-	return busy / (busy + max(idle, 0))
+	return busy / (busy + idle)
 }
 
-// stolen returns the share of the machine's time that its host took.
-func (u usage) stolen(before usage) float64 {
-	all := func(s procfs.CPUStat) float64 {
-		return s.User + s.Nice + s.System + s.Idle + s.Iowait + s.IRQ + s.SoftIRQ + s.Steal
-	}
-	taken := u.machine.Steal - before.machine.Steal
-	if taken <= 0 {
+// taken returns how many of its cores the process didn't use, and couldn't have: the kernel, other programs or the machine's host had them.
+func (u usage) taken(before usage, cores float64) float64 {
+	busy, idle := u.machineTime(before)
+	if busy <= 0 {
 		return 0
 	}
-	return taken / max(all(u.machine)-all(before.machine), taken)
+	return max(cores-((u.cpu-before.cpu).Seconds()+idle)/u.at.Sub(before.at).Seconds(), 0)
+}
+
+// queue returns the mean wait of the loop's work.
+func (u usage) queue(before usage) time.Duration {
+	return (u.loop.Waited - before.loop.Waited) / time.Duration(max(u.loop.Runs-before.loop.Runs, 1))
 }
 
 func (u usage) since(before usage) health.Vitals {
@@ -98,7 +106,11 @@ func (n *Node) takeVitals() {
 		if length := time.Since(before.at); length >= health.Window {
 			now := n.usage()
 			table.EndWindow(now.since(before), length)
-			n.loads.noteStolen(now.stolen(before))
+			queue := now.queue(before)
+			if table.Recovering() { // a failover's backlog ends by itself
+				queue = 0
+			}
+			n.loads.endWindow(now.taken(before, float64(threads.Cores())), queue)
 			before = now
 			n.judge(&judge)
 		}

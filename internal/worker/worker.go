@@ -293,7 +293,9 @@ func (w *worker) startChores(context.Context) error {
 			})
 		})
 		w.tasks.Go(func() {
-			balance.Run(w.ctx, balance.Config{Node: w.node, Shed: w.host.Shed, Follow: w.host.Follow, Metrics: w.Node.Metrics, Logger: w.Node.Logger})
+			balance.Run(w.ctx, balance.Config{
+				Node: w.node, Shed: w.host.Shed, Relieve: w.host.Relieve, Follow: w.host.Follow, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
+			})
 		})
 	}
 	return nil

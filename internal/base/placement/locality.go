@@ -150,7 +150,7 @@ func (s *share) commitsRoom() float64 {
 }
 
 func (s *share) hasRoomForLocal(cpu float64) bool {
-	return float64(s.OpenTenants+1) <= max(localTolerance*s.fairTenants, s.fairTenants+minTenants/2) && (s.CPU+cpu)/s.Cores <= localBusy
+	return float64(s.OpenTenants+1) <= max(localTolerance*s.fairTenants, s.fairTenants+minTenants/2) && s.use()+cpu/s.Cores <= localBusy
 }
 
 func (s *share) canSpareLocal() bool {

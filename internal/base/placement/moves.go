@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 )
 
 // A worker sheds only when it is well above its fair share, and takes only while it is below it. The
@@ -17,9 +18,21 @@ const (
 	starvedBelow = 0.7
 
 	// Shares of a worker's cores. One that is strained sheds whatever its commits, since reads cost
-	// CPU too, and one that is busy takes nothing.
+	// CPU too. One that is busy takes only from a full one, and only up to the brim.
 	strained = 0.8
 	busy     = 0.6
+	brim     = 0.85
+	// A smaller part of a worker's work isn't worth an order.
+	leastRelief = 0.02
+
+	// A worker is full while its work waits fullQueue for a core, whatever has taken those. It takes nothing from a quarter of that on.
+	fullQueue = 20 * time.Millisecond
+	// It is taken to lack a hundredth of its cores for each 10 ms of that, up to mostLack.
+	mostLack = 0.25
+	// One that gets less than this share of its cores is sick, and moves would only add to its delays.
+	leastOwnUse = 0.2
+	// A worker that had to be relieved takes nothing for so many rounds, since what filled it may not show in its CPU.
+	sparedRounds = 24
 
 	// In one order for the sake of commits or CPU.
 	maxTenants = 100
@@ -37,8 +50,16 @@ type Load struct {
 	CommitsPerS  float64
 	Hottest      []float64        // the rates of its busiest few tenants, the highest first
 	CPU, Cores   float64          // in use lately, and that it may use
+	Taken        float64          // those of its other cores that weren't idle
+	Queue        time.Duration    // that its work has waited for a core, in each of the last few seconds
 	Drawn        map[string]Drawn // by the worker that they are drawn to
 }
+
+// Full says whether the worker has more work than its cores get through.
+func (l Load) Full() bool { return l.Queue >= fullQueue && l.CPU >= leastOwnUse*l.Cores }
+
+// Strained says whether the worker is full, or nearly so by its own use.
+func (l Load) Strained() bool { return l.Full() || l.CPU >= strained*l.Cores }
 
 // An Order tells From to give To its busiest tenants that fit within CommitsPerS together, or so many
 // of its quietest Tenants.
@@ -48,29 +69,43 @@ type Order struct {
 	Tenants     int
 	// Follows makes it an order for at most so many of the tenants that are drawn to To, within those commits: see [Followers].
 	Follows bool
+	// Urgent says that From is full, and so is to carry it out beside its other orders.
+	Urgent bool
 
 	fills bool // To is starved, whatever the rates are
+
+	frees, costs float64 // cores at From and at To, in a move for the sake of CPU
 }
 
 // A Planner turns loads into orders. It does no I/O and reads no clock.
 type Planner struct {
 	over map[string]bool // workers that the last round wanted to shed
 	rest map[string]bool // workers that gave or took load in the last round
+
+	spared map[string]int // the rounds for which a worker that was full still takes nothing
 }
 
 // Plan is called once a round, and orders all that it takes to reach the fair shares. Each giver is to carry its orders
 // out in turn, as far as it gets in the round. A worker sheds only if it was over its share in the last round too, so
 // that a burst moves nothing. After a move of load both ends sit out a round, while their rates settle.
-// Tenants follow their callers only between workers that the balance leaves alone.
+// A full worker waits for neither. Tenants follow their callers only between workers that the balance leaves alone.
 func (p *Planner) Plan(workers []Load) (orders []Order) {
 	over, rest := map[string]bool{}, map[string]bool{}
 	uneven := maps.Clone(p.rest)
 	if uneven == nil {
 		uneven = map[string]bool{}
 	}
-	for _, o := range propose(workers) {
+	spared := map[string]int{}
+	for _, w := range workers {
+		if left := p.spared[w.Name] - 1; left > 0 {
+			spared[w.Name], uneven[w.Name] = left, true
+		}
+	}
+	for _, o := range propose(workers, spared) {
 		over[o.From], uneven[o.From], uneven[o.To] = true, true, true
-		if !p.over[o.From] || !o.fills && (p.rest[o.From] || p.rest[o.To]) {
+		if o.Urgent {
+			spared[o.From] = sparedRounds
+		} else if !p.over[o.From] || !o.fills && (p.rest[o.From] || p.rest[o.To]) {
 			continue
 		}
 		orders = append(orders, o)
@@ -81,7 +116,7 @@ func (p *Planner) Plan(workers []Load) (orders []Order) {
 	for _, o := range followCallers(workers, uneven) {
 		orders, rest[o.From], rest[o.To] = append(orders, o), true, true
 	}
-	p.over, p.rest = over, rest
+	p.over, p.rest, p.spared = over, rest, spared
 	return orders
 }
 
@@ -91,18 +126,21 @@ type share struct {
 	fairCommits, fairTenants float64
 	starved                  bool // it takes from any worker, however little that can spare
 	uneven                   bool // its number of tenants was well off its share when the round began
+	closed                   bool // it takes nothing, since it has a queue or has lately been full
+	full                     bool // when the round began
 	giving                   bool // under an earlier rule, which may take up to maxTenants, so under a later one it gives only the starved what it can surely spare
 }
 
-func (s *share) use() float64           { return s.CPU / s.Cores }
+func (s *share) use() float64           { return (s.CPU + s.Taken) / s.Cores }
+func (s *share) calm() bool             { return !s.closed && s.use() <= busy }
 func (s *share) excessCommits() float64 { return s.CommitsPerS - s.fairCommits }
 func (s *share) excessTenants() float64 { return float64(s.OpenTenants) - s.fairTenants }
 
 // transfer counts what an order will move.
 func transfer(o Order, from, to *share) {
 	commits, cpu := o.CommitsPerS+float64(o.Tenants)*quietRate(from), float64(o.Tenants)*cpuPerTenant(from)
-	to.CommitsPerS, to.CPU, to.OpenTenants = to.CommitsPerS+commits, to.CPU+cpu, to.OpenTenants+o.Tenants
-	from.CommitsPerS, from.CPU, from.OpenTenants = from.CommitsPerS-commits, from.CPU-cpu, from.OpenTenants-o.Tenants
+	to.CommitsPerS, to.CPU, to.OpenTenants = to.CommitsPerS+commits, to.CPU+cmp.Or(o.costs, cpu), to.OpenTenants+o.Tenants
+	from.CommitsPerS, from.CPU, from.OpenTenants = from.CommitsPerS-commits, from.CPU-cmp.Or(o.frees, cpu), from.OpenTenants-o.Tenants
 	from.Hottest = slices.DeleteFunc(slices.Clone(from.Hottest), func(hot float64) bool {
 		fits := hot <= o.CommitsPerS
 		if fits {
@@ -114,20 +152,22 @@ func transfer(o Order, from, to *share) {
 
 // A rule evens out one measure. Workers are ranked by it, and paired from the two ends.
 type rule struct {
-	rank    func(*share) float64
-	order   func(from, to *share) Order // zero if nothing should move
-	repeats bool                        // a giver goes on to the next taker, since it is known what an order leaves it
+	rank  func(*share) float64
+	order func(from, to *share) Order // zero if nothing should move
 }
 
 // In order of urgency.
 var rules = []rule{
-	{(*share).use, relieveCPU, false},
-	{(*share).excessCommits, evenCommits, true},
-	{(*share).excessTenants, evenTenants, true},
+	{(*share).use, relieveCPU},
+	{(*share).excessCommits, evenCommits},
+	{(*share).excessTenants, evenTenants},
 }
 
-func propose(workers []Load) (orders []Order) {
+func propose(workers []Load, spared map[string]int) (orders []Order) {
 	shares := fairShares(workers)
+	for _, s := range shares {
+		s.closed = spared[s.Name] > 0 || s.Queue >= fullQueue/4
+	}
 	orders = spreadHot(shares)
 	for _, rule := range rules {
 		orders = append(orders, rule.apply(shares)...)
@@ -144,17 +184,14 @@ func (r rule) apply(shares []*share) (orders []Order) {
 		gave := from.giving
 		for i, to := range slices.Backward(free) {
 			o := r.order(from, to)
-			if to.giving || to.use() > busy || o == (Order{}) || gave && (!o.fills || from.excessTenants() < float64(o.Tenants+maxTenants)) {
+			if to.giving || to.closed || !to.calm() && !o.Urgent || o == (Order{}) || gave && (!o.fills || from.excessTenants() < float64(o.Tenants+maxTenants)) {
 				continue
 			}
 			o.From, o.To = from.Name, to.Name
 			orders, from.giving = append(orders, o), true
 			transfer(o, from, to)
-			if o.Tenants == 0 || !r.repeats || to.excessTenants() > -1 {
+			if o.Tenants == 0 || o.Urgent || to.excessTenants() > -1 {
 				free = slices.Delete(free, i, i+1)
-			}
-			if !r.repeats {
-				break
 			}
 		}
 	}
@@ -168,6 +205,9 @@ func fairShares(workers []Load) (shares []*share) {
 	}
 	for _, w := range workers {
 		s := &share{Load: w, fairCommits: commits * w.Cores / cores, fairTenants: tenants * w.Cores / cores}
+		if s.full = w.Full(); s.full { // it has no more cores than it is using, and the longer its queue, the more it lacks
+			s.Taken = max(w.Cores*(1+min(w.Queue.Seconds(), mostLack))-w.CPU, 0)
+		}
 		s.starved = s.fairTenants >= minTenants && float64(w.OpenTenants) < starvedBelow*s.fairTenants && s.excessCommits() < minCommits/4
 		s.uneven = float64(w.OpenTenants) >= max(tolerance*s.fairTenants, s.fairTenants+minTenants) ||
 			float64(w.OpenTenants) <= min(s.fairTenants/tolerance, s.fairTenants-minTenants)
@@ -189,7 +229,7 @@ func spreadHot(shares []*share) (orders []Order) {
 	for _, s := range shares {
 		if s.hot() {
 			hot[s.Domain]++
-		} else if s.use() <= busy {
+		} else if s.calm() {
 			calm = append(calm, s)
 		}
 	}
@@ -210,16 +250,40 @@ func spreadHot(shares []*share) (orders []Order) {
 	return orders
 }
 
-// relieveCPU sheds the part of a strained worker's work that would level the two.
+// relieveCPU sheds the part of a full or strained worker's work that would level the two, as far as the taker has room.
 func relieveCPU(from, to *share) Order {
-	if from.use() < strained || from.OpenTenants < 2 {
+	if !from.full && from.CPU < strained*from.Cores || from.use() < strained || from.OpenTenants < 2 {
 		return Order{}
 	}
-	part := (from.use() - to.use()) / from.use() * min(from.Cores, to.Cores) / from.Cores / 2
-	if from.CommitsPerS < minCommits {
-		return Order{Tenants: min(int(math.Ceil(part*float64(from.OpenTenants))), maxTenants)}
+	// The cores that all of its work takes, and would take there. A taker with little to do says little about that.
+	here := from.use() * from.Cores
+	there := max(here, to.use()*to.Cores*min(from.CommitsPerS/max(to.CommitsPerS, minCommits), 2))
+	part := min((from.use()-to.use())/(here/from.Cores+there/to.Cores), (brim-to.use())*to.Cores/there, 0.5)
+	if part < leastRelief {
+		return Order{}
 	}
-	return Order{CommitsPerS: part * from.CommitsPerS}
+	o := Order{Urgent: from.full}
+	if from.CommitsPerS < minCommits {
+		o.Tenants = min(int(math.Ceil(part*float64(from.OpenTenants))), maxTenants)
+		part = float64(o.Tenants) / float64(from.OpenTenants)
+	} else if o.CommitsPerS = from.fitting(part * from.CommitsPerS); o.CommitsPerS >= 1 {
+		part = o.CommitsPerS / from.CommitsPerS
+	} else {
+		return Order{}
+	}
+	o.frees, o.costs = part*here, part*there
+	return o
+}
+
+// fitting returns how many of so many commits a second the worker can give, since a hot tenant can't be split.
+func (s *share) fitting(commits float64) float64 {
+	rest := s.CommitsPerS
+	for _, hot := range s.Hottest {
+		if hot > commits {
+			rest -= hot
+		}
+	}
+	return min(commits, rest)
 }
 
 func evenCommits(from, to *share) Order {

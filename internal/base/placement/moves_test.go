@@ -19,6 +19,7 @@ type fleet struct {
 	planner   Planner
 	noise     func() float64    // multiplies each reported rate
 	cpu       func(int) float64 // cores in use on a worker, of 4
+	measure   func(int, *Load)  // if set, it has the last word on a worker's load
 }
 
 func newFleet(rates ...[]float64) *fleet {
@@ -42,6 +43,9 @@ func (f *fleet) round() (moved int) {
 		w := Load{Name: fmt.Sprint(i), Domain: fmt.Sprint(i / f.perDomain), OpenTenants: len(rates), CommitsPerS: sum(rates) * f.noise(), CPU: f.cpu(i), Cores: 4}
 		for _, rate := range slices.Backward(rates[max(len(rates)-5, 0):]) {
 			w.Hottest = append(w.Hottest, rate)
+		}
+		if f.measure != nil {
+			f.measure(i, &w)
 		}
 		workers, index[w.Name] = append(workers, w), i
 	}
@@ -177,7 +181,7 @@ func BenchmarkPlan(b *testing.B) {
 		workers = append(workers, Load{Name: fmt.Sprint(i), Domain: fmt.Sprint(i / 5), OpenTenants: 100 + i%50, CommitsPerS: float64(150 + i%150), Cores: 2})
 	}
 	for b.Loop() {
-		propose(workers)
+		propose(workers, nil)
 	}
 }
 

@@ -61,6 +61,7 @@ type Host struct {
 	sleeps, tidying   *queue
 	sealing           *queue
 	handovers         handovers
+	relief            relief
 	successors        sync.Map // tenant's name → *lease.Route, during a handover and for a moment after
 	cursors           sync.Map // cursorName → [attempt.renewed]
 

@@ -95,5 +95,5 @@ func (h *Host) Follow(ctx context.Context, o placement.Order) (moved int) {
 	for _, i := range placement.Followers(rates, o) {
 		chosen = append(chosen, drawn[i].t)
 	}
-	return h.give(ctx, o.To, chosen)
+	return h.give(ctx, o.To, chosen, shedLimits)
 }

@@ -14,7 +14,7 @@ import (
 const (
 	// shortTail is how much log the target may be left to fetch and replay while writes are held.
 	shortTail = 128 << 10
-	// A slow worker leaves more, since checkpoints of all its tenants at once would slow it further.
+	// A slow or full worker leaves more, since checkpoints of all its tenants at once would slow it further.
 	slowWorkersTail = 2 << 20
 	// warmRounds bounds the rounds of copying, for a tenant that writes faster than they end.
 	warmRounds = 3
@@ -27,6 +27,8 @@ const (
 	// How long the balancer leaves a tenant that an operator has moved here, and one that it has.
 	pinByHand     = 10 * time.Minute
 	pinByBalancer = time.Minute
+	// pinAsChosen is for one that a strained worker is about to give away.
+	pinAsChosen = 5 * time.Second
 	// pinAsSuspect is for a tenant that may have slowed its last worker. A slow worker keeps it while more than pinByHand is left.
 	pinAsSuspect = 2 * pinByHand
 )
@@ -186,7 +188,7 @@ func (m *mover) warmInRounds(ctx, offering context.Context, d *data) error {
 		ctx = offering
 	}
 	hot, tail := d.db.HotPages(nil), int64(shortTail)
-	if t.host.isSlow(t.host.cfg.Node) {
+	if t.host.isSlow(t.host.cfg.Node) || t.host.relief.hurried.Load() > 0 {
 		tail = slowWorkersTail
 	}
 	for round := 1; ; round++ {

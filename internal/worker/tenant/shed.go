@@ -5,11 +5,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"paddock/api"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/placement"
@@ -25,7 +27,60 @@ var shedLimits = pace.Limits{Floor: 0.5, Usual: 2, Ceiling: 2}
 // Shed moves tenants to another worker: the busiest that together make at most commitsPerS, and then
 // the quietest, until it has moved the given number.
 func (h *Host) Shed(ctx context.Context, to string, commitsPerS float64, tenants int) (moved int) {
-	return h.give(ctx, to, choose(h.movable(), commitsPerS, tenants))
+	return h.give(ctx, to, choose(h.movable(), commitsPerS, tenants), shedLimits)
+}
+
+// culpritWatch is how long a strained worker watches for a tenant that does most of its work.
+const culpritWatch = 200 * time.Millisecond
+
+// Relieve is Shed for a worker that is short of CPU. One that is full moves as fast as a drain, since its clients wait until it has done.
+func (h *Host) Relieve(ctx context.Context, o placement.Order, full bool) (moved int) {
+	return h.relieve(ctx, o, full, culprit(h.Top(ctx, culpritWatch)))
+}
+
+func (h *Host) relieve(ctx context.Context, o placement.Order, full bool, culprit string) (moved int) {
+	limits := shedLimits
+	if full {
+		limits = pace.Fixed(drainWidth)
+		h.relief.hurried.Add(1)
+		defer h.relief.hurried.Add(-1)
+	}
+	return h.give(ctx, o.To, h.claim(o, culprit), limits)
+}
+
+// relief is what the orders that a strained worker carries out side by side share.
+type relief struct {
+	choosing sync.Mutex
+	hurried  atomic.Int32 // orders under way for a full worker
+}
+
+// claim chooses an order's tenants, and keeps other orders from them.
+func (h *Host) claim(o placement.Order, culprit string) []*tenant {
+	h.relief.choosing.Lock()
+	defer h.relief.choosing.Unlock()
+	// Orders go by commits, and so would pass round a tenant that fills a worker with reads.
+	candidates := slices.DeleteFunc(h.movable(), func(r ranked) bool {
+		return r.t.name == culprit && r.score < max(h.Load().CommitsPerS/2, suspectRate)
+	})
+	chosen := choose(candidates, o.CommitsPerS, o.Tenants)
+	for _, t := range chosen {
+		t.pinned.set(max(t.pinned.get(), h.now()+pinAsChosen))
+	}
+	return chosen
+}
+
+// culprit returns the tenant that has used twice as much CPU as the other busy ones together, if there is one.
+func culprit(top []api.TopTenant) string {
+	var all int64
+	for _, t := range top {
+		all += t.CPUMicros
+	}
+	for _, t := range top {
+		if 3*t.CPUMicros > 2*all {
+			return t.Name
+		}
+	}
+	return ""
 }
 
 // movable ranks the tenants that the balancer may move by their commits. It leaves those that came here lately, and those
@@ -37,11 +92,11 @@ func (h *Host) movable() []ranked {
 	})
 }
 
-// give moves tenants at the balancer's pace.
-func (h *Host) give(ctx context.Context, to string, tenants []*tenant) (moved int) {
+// give moves tenants for the balancer.
+func (h *Host) give(ctx context.Context, to string, tenants []*tenant, limits pace.Limits) (moved int) {
 	var count atomic.Int64
 	var moves errgroup.Group
-	gate := pace.NewGate(pace.Config{Limits: shedLimits})
+	gate := pace.NewGate(pace.Config{Limits: limits})
 	for _, t := range tenants {
 		if ctx.Err() != nil || h.checkTarget(to) != nil {
 			break

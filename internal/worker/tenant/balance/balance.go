@@ -8,6 +8,7 @@ package balance
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -33,6 +34,8 @@ type Config struct {
 	Node *cluster.Node
 	// Shed carries out a [placement.Order] on this worker, and returns how many tenants it moved.
 	Shed func(ctx context.Context, to string, commitsPerS float64, tenants int) (moved int)
+	// Relieve takes its place while the worker is strained.
+	Relieve func(ctx context.Context, o placement.Order, full bool) (moved int)
 	// Follow does the same for an order that follows callers.
 	Follow  func(context.Context, placement.Order) (moved int)
 	Metrics prometheus.Registerer
@@ -54,7 +57,7 @@ func Run(ctx context.Context, c Config) {
 		}
 		if o.Follows {
 			followed.Add(float64(c.Follow(r.Context(), o)))
-		} else if moved := c.Shed(r.Context(), o.To, o.CommitsPerS, o.Tenants); moved > 0 {
+		} else if moved := c.shed(r.Context(), o); moved > 0 {
 			moves.Add(float64(moved))
 			c.Logger.Info("gave tenants away, for balance", "to", o.To, "tenants", moved, "balancer", r.From)
 		}
@@ -76,6 +79,13 @@ func Run(ctx context.Context, c Config) {
 			planner = placement.Planner{}
 		}
 	}
+}
+
+func (c Config) shed(ctx context.Context, o placement.Order) (moved int) {
+	if own := c.Node.CoreLoad(); own.Strained() {
+		return c.Relieve(ctx, o, own.Full())
+	}
+	return c.Shed(ctx, o.To, o.CommitsPerS, o.Tenants)
 }
 
 // elected returns the first worker by name that is up. The coordinator gives all the same view, so
@@ -103,9 +113,9 @@ func (c Config) candidates(ctx context.Context) (workers []placement.Load) {
 	return workers
 }
 
-// candidate counts stolen time as used. A worker that gets only half of its cores would otherwise seem to have room, however full it is.
 func candidate(m cluster.Member, load cluster.Load) placement.Load {
-	w := placement.Load{Name: m.Name, Domain: m.Domain, OpenTenants: load.OpenTenants, CommitsPerS: load.CommitsPerS, CPU: load.CPU + load.Stolen, Cores: load.Cores, Drawn: load.Drawn}
+	w := placement.Load{Name: m.Name, Domain: m.Domain, OpenTenants: load.OpenTenants, CommitsPerS: load.CommitsPerS, Drawn: load.Drawn}
+	w.CPU, w.Cores, w.Taken, w.Queue = load.CPU, load.Cores, load.Taken, load.Queue
 	for _, hot := range load.Hottest {
 		w.Hottest = append(w.Hottest, hot.CommitsPerS)
 	}
@@ -115,12 +125,17 @@ func candidate(m cluster.Member, load cluster.Load) placement.Load {
 func (c Config) issue(ctx context.Context, orders []placement.Order) {
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
+	var turns [][]placement.Order
 	byGiver := map[string][]placement.Order{}
 	for _, o := range orders {
-		byGiver[o.From] = append(byGiver[o.From], o)
+		if o.Urgent {
+			turns = append(turns, []placement.Order{o})
+		} else {
+			byGiver[o.From] = append(byGiver[o.From], o)
+		}
 	}
 	var wg sync.WaitGroup
-	for _, own := range byGiver {
+	for _, own := range slices.AppendSeq(turns, maps.Values(byGiver)) {
 		wg.Go(func() {
 			for _, o := range own { // in turn, or they would all choose the same tenants
 				if _, err := c.Node.Peers().Call(ctx, o.From, peer.Balance, encode(o)); err != nil {

@@ -3,6 +3,7 @@ package balance
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"paddock/internal/base/placement"
 	"paddock/internal/cluster"
@@ -34,16 +35,13 @@ func FuzzReadOrder(f *testing.F) {
 	})
 }
 
-func TestAWorkerWhoseCoresAreStolenShedsPartOfItsLoadAndIsGivenNone(t *testing.T) {
-	workers := []placement.Load{
-		candidate(cluster.Member{Name: "robbed"}, cluster.Load{OpenTenants: 2600, CommitsPerS: 1000, CPU: 2.8, Stolen: 4.4, Cores: 8}),
-		candidate(cluster.Member{Name: "a"}, cluster.Load{OpenTenants: 3700, CommitsPerS: 1400, CPU: 3.6, Stolen: 0.8, Cores: 8}),
-		candidate(cluster.Member{Name: "b"}, cluster.Load{OpenTenants: 3700, CommitsPerS: 1400, CPU: 3.6, Stolen: 0.8, Cores: 8}),
+func TestAWorkerWhoseWorkQueuesShedsAtOnceToThoseWithIdleCores(t *testing.T) {
+	worker := func(name string, taken float64, queue time.Duration) placement.Load {
+		return candidate(cluster.Member{Name: name}, cluster.Load{OpenTenants: 3600, CommitsPerS: 1400, CPU: 3.9, Taken: taken, Queue: queue, Cores: 8})
 	}
 	var planner placement.Planner
-	planner.Plan(workers)
-	orders := planner.Plan(workers)
-	if len(orders) != 1 || orders[0].From != "robbed" || orders[0].CommitsPerS < 100 || orders[0].CommitsPerS > 300 {
+	orders := planner.Plan([]placement.Load{worker("full", 3.2, 100*time.Millisecond), worker("robbed", 3, 0), worker("queues", 1, 10*time.Millisecond), worker("free", 1, 0)})
+	if len(orders) != 1 || orders[0].From != "full" || orders[0].To != "free" || orders[0].CommitsPerS < 200 || orders[0].CommitsPerS > 400 {
 		t.Errorf("ordered %+v", orders)
 	}
 }
