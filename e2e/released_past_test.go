@@ -58,6 +58,7 @@ func (s site) loseStores() {
 	s.awaitStatus(false, "accept-loss --stores")
 	s.admin("POST /v1/accept-loss", `{"stores": true}`).is(http.StatusOK)
 	s.awaitStatus(true, "")
+	s.confirmMigrations()
 	s.ok(s.AddStoreGroups(s.t.Context()))
 	s.awaitStatus(true, "All is well")
 }
