@@ -71,6 +71,7 @@ func TestReadOnlyNames(t *testing.T) {
 	s.run("nothing is written", func(s site) {
 		s.sqlAt(past, byTXID, "DELETE FROM lines").is(http.StatusOK).has("SQLITE_READONLY")
 		s.sqlAt(s.AdminToken, byTXID, "BEGIN IMMEDIATE", "DELETE FROM lines", "COMMIT").is(http.StatusOK).has("SQLITE_READONLY")
+		s.sqlAt(s.AdminToken, byTXID, "DELETE FROM lines").is(http.StatusOK).has("a tenant's past")
 		s.sqlAt(past, byTXID, sum).gives("999")
 		s.admin("DELETE /v1/tenants/"+byTXID, "").refused(api.BadRequest)
 	})

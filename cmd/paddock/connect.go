@@ -168,6 +168,7 @@ func (c *connection) command(cmd *cobra.Command, run action) *cobra.Command {
 
 var fixes = map[api.Code]string{
 	api.Unauthorized:     "Check --token or PADDOCK_TOKEN. After a rotation only the new admin token works.",
+	api.Forbidden:        "Check --token or PADDOCK_TOKEN. If either is set, it takes the place of the admin token in the cluster's folder.",
 	api.TenantNotFound:   "`paddock tenant list` shows the tenants, and `paddock tenant create` makes one.",
 	api.TemplateNotFound: "`paddock template list` shows the templates.",
 	api.NodeNotFound:     "`paddock node list` shows the nodes.",

@@ -342,7 +342,7 @@ func (m migrator) follow(cmd *cobra.Command, c *client.Client) error {
 }
 
 func (m migrator) report(cmd *cobra.Command, s api.MigrationStatus) error {
-	return m.print(cmd, s, func(w io.Writer) { printMigrations(w, s) })
+	return m.print(cmd, s, func(w io.Writer) { printMigrations(w, cmp.Or(*m.group, api.DefaultGroup), s) })
 }
 
 // migrationStatus adds up the pages of a large fleet's status.

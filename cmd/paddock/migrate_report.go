@@ -38,9 +38,9 @@ func printHeld(w io.Writer, held []api.MigrationResult, first string) {
 	}
 }
 
-func printMigrations(w io.Writer, s api.MigrationStatus) {
+func printMigrations(w io.Writer, group string, s api.MigrationStatus) {
 	if len(s.Migrations) == 0 {
-		fmt.Fprintln(w, "There are no migrations. `paddock migrate add FILE` adds one.")
+		fmt.Fprintf(w, "There are no migrations in the group %s. `paddock migrate add FILE` adds one, and `paddock group list` shows the other groups.\n", group)
 		return
 	}
 	fmt.Fprintln(w, "MIGRATION\tAPPLIED\tFAILED\tPENDING\tADDED")

@@ -38,8 +38,12 @@ func init() {
 func addOwnerFlags(cmd *cobra.Command) func(*client.Client) client.Tags {
 	tenant := cmd.Flags().String("tenant", "", "the `tenant` whose tags are meant")
 	group := cmd.Flags().String("group", "", "the `group` whose tags are meant, which all its tenants have, apart from branches")
-	cmd.MarkFlagsOneRequired("tenant", "group")
-	cmd.MarkFlagsMutuallyExclusive("tenant", "group")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if (*tenant == "") == (*group == "") {
+			return errors.New("say whose tags are meant, with either --tenant NAME or --group NAME")
+		}
+		return nil
+	}
 	return func(c *client.Client) client.Tags {
 		if *group != "" {
 			return c.GroupTags(*group)

@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	errReadOnlyToken       = sqlite.NewError("SQLITE_READONLY", "the token is read-only")
+	errReadOnlyToken       = sqlite.NewError("SQLITE_READONLY", "can't write with a read-only token, or to a tenant's past")
 	errReadOnlyTransaction = sqlite.NewError("SQLITE_READONLY", "the transaction is read-only")
 	errBehind              = &sqlcall.Error{Code: "SQLITE_BUSY", Extended: "SQLITE_BUSY_SNAPSHOT",
 		Message: "SQLITE_BUSY: database is locked: another transaction has written since this one began to read. " +
