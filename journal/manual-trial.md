@@ -45,3 +45,26 @@ All five were finished, and Paddock lost no row. Tenants' tokens, their history 
 
 That `STREAM_EXPIRED` also began with "run it again", which can't help, and [no longer does](bugs/refused-commit-says-run-again.md). Two rough edges remain. `paddock changes --after` takes no time or txid, so it can't start just before a mistake.
 And no command puts back only the deleted rows.
+
+## A third trial
+
+Before release 0.6.0, a third tester (a model) who had not read the code went from a fresh clone through the README and the quick start to three zones on loopback addresses, with the unpacked Debian package and no systemd.
+It ran two bookkeeping applications through the proxy, with two tenants and migrations each: one in Drizzle, and one in Django through the SQLite library. Then it used a backup, a tag, a legal hold, rights for one table, and a shred.
+
+The README's session, the quick start and the deployment worked as written. While both applications wrote, it killed the zone that had all four writers, with SIGKILL. None of 1,878 acknowledged transactions was lost, the longest took 0.11 s,
+and the only errors were two of `STREAM_EXPIRED`. These places stopped or misled the tester:
+
+| Where | What happened | What changed |
+|---|---|---|
+| `backup restore` | Every call failed, since its route refused a new parameter | That was mended meanwhile, and had not been released |
+| Django's migrations for all tenants | The page gave only a link. The tester guessed `sqlmigrate`, which worked. But Django didn't know, so `manage.py migrate` rebuilt the table again and emptied the new column | The page has the commands, which also write Django's own row. A test runs them |
+| Django's "one template" and `makemigrations` | The link led to another page, and the command warned without `TENANT` | Both are corrected |
+| The library's first example | It exported a tenant's token as `PADDOCK_TOKEN`, so later commands of `paddock` got `FORBIDDEN`, and didn't say why | The example sets it for one program, and the error names the variable |
+| `migrate status` | It said "There are no migrations" while another group had two | It names its group |
+| A write to a tag with the admin token | "The token is read-only" was untrue | The error names the past too |
+| `tag list` | It asked for "one of the flags in the group [tenant group]" | It says what to give |
+| Tagging "when the month has closed" | Books often close after the month's end has left the history | The first sentence says seven days |
+| Drizzle's errors, a misspelt table in `--allow`, and `PATH` in the README | `error.code` is undefined, the token is made all the same, and only the quick start named `~/go/bin` | Each is stated |
+
+Some rough edges remain. `backup export` of a shredded tenant says that the place "still has a copy", and only the command that it suggests says that nothing can read it. `backup run` said that it had 5 tenants and read 7, since that count has more than live tenants.
+A first `migrate dry-run` passes where `add` then asks for `--has`, and fails for a group that `add` would create.

@@ -46,6 +46,25 @@ func TestDjango(t *testing.T) {
 	r.keepsBooks(python, "app.py")
 }
 
+// Django adds a column by rebuilding the table, so a second run of that migration would succeed, and empty it.
+func TestDjangoKnowsOfAMigrationThatPaddockRan(t *testing.T) {
+	r, _ := djangoRig(t)
+	r.environment = append(r.environment, "TENANT=acme")
+	output(t, r.command("django-admin", "migrate"))
+	r.write("books/migrations/0003_memo.py", `from django.db import migrations, models
+class Migration(migrations.Migration):
+    dependencies = [("books", "0002_rebuild")]
+    operations = [migrations.AddField("account", "memo", models.TextField(default=""))]`)
+	script := strings.NewReplacer("python manage.py", "django-admin", "paddock migrate add", devtest.Binary(t)+" migrate add --has none"+r.asAdmin()).
+		Replace(r.examples("django.md", "sh")[1])
+	output(t, r.command("sh", "-c", "mkdir sql && "+script))
+	_, err := r.admin.Tenant("acme").Exec(t.Context(), "UPDATE accounts SET memo = 'kept'")
+	must(t, err)
+	matches(t, output(t, r.command("django-admin", "migrate")), "No migrations to apply")
+	r.want("SELECT group_concat(memo) FROM accounts", "kept,kept")
+	r.want("SELECT count(*) FROM entries", "2")
+}
+
 // The same queries run on a tenant, on a local file, and on the tenant's export, whose indexes must suit Django's own functions.
 func TestDjangosQueriesAnswerAsOnALocalFile(t *testing.T) {
 	r, python := djangoRig(t)
