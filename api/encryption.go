@@ -62,6 +62,24 @@ type TenantKey struct {
 	WrappedAt  time.Time  `json:"wrapped_at,omitzero"`
 }
 
+// The states of a tenant's key.
+const (
+	KeyUsable      = "usable"
+	KeyRefused     = "denied"      // until somebody acts: see [KeyDenied]
+	KeyUnavailable = "unavailable" // its service or storage doesn't answer
+	KeyShredded    = "shredded"    // the name has no tenant, and every key that it has had is destroyed in storage
+)
+
+// A KeyCheck answers GET /v1/tenants/{name}/key/check. It is what the worker that answers has just heard from the key service.
+type KeyCheck struct {
+	TenantKey
+	State      string    `json:"state,omitempty"`   // empty if the tenant isn't encrypted
+	Trouble    string    `json:"trouble,omitempty"` // why it is denied or unavailable
+	ShreddedAt time.Time `json:"shredded_at,omitzero"`
+	// PlainBefore is as in a [Shredded].
+	PlainBefore bool `json:"plain_before,omitempty"`
+}
+
 // A KeyBackup is a place with a copy of the wrapped keys. It is the body of PUT /v1/backup/keys too.
 type KeyBackup struct {
 	Where string `json:"where"`

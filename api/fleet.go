@@ -44,6 +44,14 @@ type Node struct {
 	Repairing   int         `json:"repairing"`   // tenants that lack a standby
 	Moving      int         `json:"moving"`      // tenants that it is handing over
 	Hottest     []HotTenant `json:"hottest,omitempty"`
+	Loans       Loans       `json:"loans,omitzero"`
+}
+
+// Loans counts the transactions that a writer has lent to standbys in their callers' zones, since its process started.
+type Loans struct {
+	Lent     int64 `json:"lent"`
+	Recalled int64 `json:"recalled"` // that it asked back
+	Lost     int64 `json:"lost"`     // that were rolled back, nearly always because their borrower failed
 }
 
 // A HotTenant is one of a worker's busiest tenants.

@@ -55,6 +55,9 @@ type Load struct {
 
 	CertificateExpiring string `json:"certificate_expiring,omitempty" leveltest:"zero"` // when it soon will be
 
+	KeyTroubles map[string]string `json:"key_troubles,omitempty" leveltest:"zero"` // why some tenants' keys couldn't be had lately, by tenant
+	Loans       api.Loans         `json:"loans,omitzero" leveltest:"zero"`
+
 	Directory lease.DirectoryID `json:"directory,omitempty"` // a worker's
 	Waiting   []string          `json:"waiting,omitempty"`   // some of the tenants that wait because of a loss
 

@@ -146,6 +146,7 @@ func (w *worker) load(clientTLS *tls.Config) cluster.Load {
 	}
 	if level.Has(level.Fourth) {
 		load.Drawn = tenants.Drawn
+		load.KeyTroubles, load.Loans = w.ring.Troubles(), w.engine.Loans()
 	}
 	served, now := httpconn.Served(clientTLS), w.clock.Now()
 	load.Certificate, load.CertificateExpiring = served.OutOfDate(now), served.Expiring(now)

@@ -3,7 +3,9 @@ package engine
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	dto "github.com/prometheus/client_model/go"
 
+	"paddock/api"
 	"paddock/internal/worker/admit"
 )
 
@@ -63,4 +65,14 @@ func newMetrics(registry prometheus.Registerer, e *Engine) *metrics {
 			Name: "paddock_sql_streams_expired_total", Help: "Held streams ended by a timeout or a change of writer.",
 		}),
 	}
+}
+
+// Loans returns the counts of lent transactions.
+func (e *Engine) Loans() api.Loans {
+	read := func(counter prometheus.Counter) int64 {
+		var value dto.Metric
+		_ = counter.Write(&value) // a counter's never fails
+		return int64(value.GetCounter().GetValue())
+	}
+	return api.Loans{Lent: read(e.metrics.loans), Recalled: read(e.metrics.recalls), Lost: read(e.metrics.lostLoans)}
 }

@@ -186,6 +186,7 @@ func (r Record) Unwrap(ctx context.Context, client *kms.Client) (*crypt.Key, err
 type serviceError struct {
 	answer *api.Error
 	cause  error
+	tenant string
 }
 
 func (e serviceError) Error() string   { return e.answer.Error() }
@@ -196,7 +197,7 @@ func explain(tenant string, err error) error {
 	case err == nil:
 		return nil
 	case kms.Refused(err):
-		return serviceError{api.Errorf(api.KeyDenied, "the key of %s can't be used: %v", tenant, err), err}
+		return serviceError{api.Errorf(api.KeyDenied, "the key of %s can't be used: %v", tenant, err), err, tenant}
 	}
-	return serviceError{api.Errorf(api.Unavailable, "the key service of %s can't be used just now: %v", tenant, err), err}
+	return serviceError{api.Errorf(api.Unavailable, "the key service of %s can't be used just now: %v", tenant, err), err, tenant}
 }

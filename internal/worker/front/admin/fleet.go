@@ -103,7 +103,7 @@ func (f *Fleet) Nodes(ctx context.Context) (list api.NodeList, _ error) {
 		node := api.Node{
 			Name: m.Name, Role: string(m.Role), State: string(m.State), Slow: m.Slow, Trouble: troubles[m.Name], URL: m.URL, Domain: m.Domain, Version: load.Version,
 			OpenTenants: load.OpenTenants, StandingBy: load.StandingBy, Repairing: load.Repairing, Moving: load.Moving,
-			CommitsPerS: load.CommitsPerS, P50MS: load.P50Ms, P99MS: load.P99Ms, CPUSeconds: load.CPUSeconds, CPUCores: load.CPU,
+			CommitsPerS: load.CommitsPerS, P50MS: load.P50Ms, P99MS: load.P99Ms, CPUSeconds: load.CPUSeconds, CPUCores: load.CPU, Loans: load.Loans,
 		}
 		for _, hot := range load.Hottest {
 			node.Hottest = append(node.Hottest, api.HotTenant(hot))

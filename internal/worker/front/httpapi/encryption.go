@@ -11,6 +11,7 @@ func (s *Server) encryptionRoutes() {
 	s.admin("GET /v1/groups/{name}/encryption", named(t.GroupEncryption))
 	s.adminReading("PUT /v1/groups/{name}/encryption", withBody(http.StatusOK, t.EncryptGroup))
 	s.admin("GET /v1/tenants/{name}/key", named(t.TenantKey))
+	s.admin("GET /v1/tenants/{name}/key/check", named(t.CheckKey))
 	s.adminReading("PUT /v1/tenants/{name}/key", withBody(http.StatusOK, t.SetTenantKey))
 	s.adminReading("POST /v1/tenants/{name}/shred", bodyHandler(irreversible(s.shredTenant)))
 

@@ -17,7 +17,7 @@ var scopes = map[api.Scope][]string{
 		"/v1/tenants/{name}/limits*", "POST /v1/tenants/{name}/move", "POST /v1/tenants/{name}/sleep",
 		"GET /v1/top", "GET /v1/tenants/{name}/activity", "POST /v1/tenants/{name}/cancel",
 		"GET /v1/groups*", "/v1/groups/{name}/limits*",
-		"GET /v1/tenants/{name}/key", "GET /v1/tenants/{name}/storage", "GET /v1/tenants/{name}/tags*", "GET /v1/tag-key", "GET /v1/legal-holds",
+		"GET /v1/tenants/{name}/key*", "GET /v1/tenants/{name}/storage", "GET /v1/tenants/{name}/tags*", "GET /v1/tag-key", "GET /v1/legal-holds",
 	},
 	api.ScopeData: {
 		tenantExportRoute, "POST /v1/tenants/{name}/fork", "POST /v1/tenants/{name}/restore",
