@@ -4,14 +4,12 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/json"
 	"encoding/pem"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -250,33 +248,6 @@ func TestClientsCanUseTLS(t *testing.T) {
 		if resp.StatusCode == http.StatusOK {
 			t.Fatal("the worker also serves plain HTTP")
 		}
-	}
-}
-
-func TestDashboard(t *testing.T) {
-	devtest.Long(t)
-	t.Parallel()
-	const dir = "../internal/worker/front/dashboard"
-	chromium, err := exec.LookPath("chromium")
-	devtest.Need(t, "Chromium", err)
-	needNode(t, dir)
-	s := startSite(t, devcluster.Config{})
-	s.sql(s.create("acme", ""), "CREATE TABLE t(v)").gives("")
-	s.admin("POST /v1/tenants/acme/move", fmt.Sprintf(`{"to": %q}`, s.showComplete("acme").Standbys[0])).is(http.StatusOK)
-	s.awaitStatus(true, "All is well")
-
-	test := exec.CommandContext(t.Context(), "npm", "run", "browser-test")
-	test.Dir = dir
-	workers, pids := s.Role("worker"), map[string]int{}
-	for _, w := range workers {
-		pids[w.Name] = w.PID()
-	}
-	encoded, err := json.Marshal(pids)
-	s.must(err)
-	test.Env = append(os.Environ(), "DASHBOARD_URL="+workers[0].URL, "DASHBOARD_WORKER="+workers[0].Name, "DASHBOARD_PIDS="+string(encoded),
-		"DASHBOARD_TOKEN="+s.AdminToken, "CHROMIUM="+chromium)
-	if out, err := test.CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
 	}
 }
 

@@ -1,7 +1,9 @@
 import { getNodes, getStatus, ifForbidden } from "./api.js";
-import { card, h, hint, number, show, table, tenantLink, tile, without } from "./dom.js";
+import { card, h, hint, number, show, table, tenantLink, tile, withCommands, without } from "./dom.js";
+import { groupsEncryptionCard } from "./encryption.js";
 import { nodesCard } from "./nodes.js";
 import { plot, plotSpanMs } from "./plot.js";
+import { storesCard } from "./stores.js";
 import { topCard } from "./top.js";
 
 /**
@@ -35,9 +37,6 @@ function record(nodes) {
 
 /** @type {(label: string, field: keyof Sample) => import("./plot.js").Series} */
 const series = (label, field) => ({ label, points: samples.map((sample) => ({ time: sample.time, value: sample[field] })) });
-
-/** The status puts commands between backticks. @type {(text: string) => import("./dom.js").Child[]} */
-const withCommands = (text) => text.split("`").map((part, i) => (i % 2 ? h("code", {}, part) : part));
 
 /** @param {Status} status */
 function banner({ redundant, summary, zone_summary, problems, hints = [] }) {
@@ -91,17 +90,36 @@ function underWay(nodes) {
   return busy.length > maxListed ? [list, hint(`And ${number(busy.length - maxListed)} more workers.`)] : [list];
 }
 
+/** @param {ClusterNode[]} nodes */
+function lentTurns(nodes) {
+  const lenders = nodes.flatMap(({ name, loans }) => (loans ? [{ name, ...loans }] : [])).sort((a, b) => b.lost - a.lost || b.lent - a.lent);
+  const list = table(
+    [
+      { title: "Writer", cell: (lender) => lender.name },
+      { title: "Lent", numeric: true, cell: (lender) => number(lender.lent) },
+      { title: "Recalled", numeric: true, cell: (lender) => number(lender.recalled) },
+      { title: "Rolled back", numeric: true, cell: (lender) => number(lender.lost) },
+    ],
+    lenders.slice(0, maxListed),
+    silent(nodes).length ? "None at the workers that answer." : "None.",
+  );
+  const more = lenders.length > maxListed ? `And ${number(lenders.length - maxListed)} more workers. ` : "";
+  return [list, hint(`${more}These are transactions that ran on the standby in their caller's zone, since each writer started.`)];
+}
+
 /** @returns {import("./dom.js").Page} */
 export function clusterPage() {
   const top = h("div", { className: "stack" });
   const nodeList = nodesCard();
-  const [hot, busiest, work] = [h("div"), topCard(), h("div")];
+  const [hot, busiest, work, stores, keys] = [h("div"), topCard(), h("div", { className: "stack" }), storesCard(), h("div")];
+  const main = h("div", { className: "stack" }, nodeList.root, stores.root, keys);
   const side = h("div", { className: "stack" }, hot, busiest.root, work);
   return {
-    root: h("div", { className: "stack" }, top, h("div", { className: "columns" }, nodeList.root, side)),
+    root: h("div", { className: "stack" }, top, h("div", { className: "columns" }, main, side)),
     async refresh() {
-      const [status, nodes] = await Promise.all([getStatus(), getNodes()]).catch(ifForbidden([]));
-      if (!status || !nodes) return location.replace("#/tenants"); // which the token's scopes may allow
+      const asked = Promise.all([getStatus(), getNodes()]);
+      const [status, nodes] = await (location.hash ? asked : asked.catch(ifForbidden([])));
+      if (!status || !nodes) return location.replace("#/tenants"); // nobody asked for this page, and the token may allow that one
       const now = record(nodes);
       show(
         top,
@@ -117,8 +135,10 @@ export function clusterPage() {
       );
       nodeList.update(nodes);
       void busiest.update();
+      void stores.update(nodes);
+      show(keys, groupsEncryptionCard(status));
       show(hot, card("Hottest tenants", hottest(nodes)));
-      show(work, card("Repairs and moves", ...underWay(nodes)));
+      show(work, card("Repairs and moves", ...underWay(nodes)), card("Lent turns", ...lentTurns(nodes)));
     },
   };
 }

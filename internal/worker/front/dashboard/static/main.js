@@ -1,7 +1,11 @@
-import { Refusal, refreshMs, session, staleMs } from "./api.js";
+import { accessPage } from "./access.js";
+import { forgetAnswers, getUpgrade, Refusal, refreshMs, session, staleMs } from "./api.js";
 import { clusterPage } from "./cluster.js";
-import { card, h, hint } from "./dom.js";
-import { tenantPage, tenantsPage } from "./tenants.js";
+import { card, h, hint, show, withCommands } from "./dom.js";
+import { groupPage } from "./group.js";
+import { retentionPage } from "./retention.js";
+import { tenantPage } from "./tenant.js";
+import { tenantsPage } from "./tenants.js";
 
 /** @type {(selector: string) => HTMLElement} */
 const find = (selector) => /** @type {HTMLElement} */ (document.querySelector(selector));
@@ -21,9 +25,26 @@ function complain(error) {
   // A slow or failed call may wait for storage or for other workers, so this one isn't blamed.
   const age = refreshed ? ` It is as of ${refreshed.toLocaleTimeString()}.` : "";
   const warning = `What you see may be out of date (${error?.message}).${age} Any other worker serves this page too.`;
-  find("#trouble").textContent = outage ? warning : (error?.message ?? "");
+  const lacksScope = error instanceof Refusal && error.status === 403;
+  find("#trouble").textContent = outage ? warning : lacksScope ? `Your token can't read this page: ${error.message}.` : (error?.message ?? "");
   find("#trouble").hidden = !error;
   current?.root.classList.toggle("stale", error !== undefined);
+  current?.root.toggleAttribute("hidden", lacksScope);
+}
+
+/** The level that brought tags, legal holds, encryption, issuers, weights and lent turns. */
+const fullLevel = 4;
+
+/** Whether the cluster is known to be there. A level never falls, and each question about it goes to every node. */
+let upgraded = false;
+
+/** Says why those are all missing, if that is so and the token may know it. */
+async function explainLevel() {
+  const upgrade = upgraded ? undefined : await getUpgrade().catch(() => undefined);
+  if (!upgrade || !current) return;
+  upgraded = upgrade.level >= fullLevel;
+  const lacking = `Tags, legal holds, encryption, issuers, stores' weights and lent turns need level ${fullLevel}. `;
+  show(find("#level"), ...(upgraded ? [] : [lacking, ...withCommands(upgrade.summary)]));
 }
 
 function signInForm() {
@@ -42,6 +63,9 @@ function pageForAddress() {
   // decodeURIComponent would throw at a stray %
   const [, kind, argument = "", prefix = ""] = location.hash.split("/").map((part) => new URLSearchParams(`=${part}`).get("") ?? "");
   if (kind === "tenant" && argument) return tenantPage(argument);
+  if (kind === "group" && argument) return groupPage(argument);
+  if (kind === "retention") return retentionPage();
+  if (kind === "access") return accessPage();
   return kind === "tenants" ? tenantsPage(prefix, argument) : clusterPage();
 }
 
@@ -58,6 +82,7 @@ async function keepFresh(page) {
       navigate();
     }
     complain(error);
+    if (!error) void explainLevel();
     await new Promise((resolve) => setTimeout(resolve, refreshMs));
   }
 }
@@ -65,6 +90,8 @@ async function keepFresh(page) {
 function navigate() {
   current = session.token() ? pageForAddress() : undefined;
   refreshed = undefined;
+  forgetAnswers();
+  if (!current) show(find("#level"));
   if (!outage || !current) complain();
   find("nav").hidden = !current;
   find("main").replaceChildren(current?.root ?? signInForm());

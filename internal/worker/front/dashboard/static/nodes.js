@@ -1,4 +1,4 @@
-import { badge, card, h, hint, number, show, table } from "./dom.js";
+import { badge, card, h, hint, number, prose, show, table } from "./dom.js";
 
 /** @import {ClusterNode} from "./api.js" */
 
@@ -14,8 +14,17 @@ const collator = new Intl.Collator("en", { numeric: true });
 /** @type {Order} */
 const byName = (a, b) => roles.indexOf(a.role) - roles.indexOf(b.role) || collator.compare(a.name, b.name);
 
+/** A node that is slow may be kept at work, and is then up. @type {(node: ClusterNode) => string} */
+export const stateOf = ({ state, slow }) => (state === "up" && slow ? "slow" : state);
+
+/** @param {ClusterNode} node */
+function stateCell(node) {
+  const why = node.trouble || (node.state !== "down" && node.slow);
+  return h("div", {}, badge(stateOf(node)), why ? prose(node.state === "up" ? `${why} (still at work)` : why) : "");
+}
+
 /** @type {Order} */
-const troubleFirst = (a, b) => states.indexOf(a.state) - states.indexOf(b.state);
+const troubleFirst = (a, b) => states.indexOf(stateOf(a)) - states.indexOf(stateOf(b));
 
 /** @type {(title: string, value: (node: ClusterNode) => number, allRoles?: boolean) => typeof columns[0]} */
 const measure = (title, value, allRoles = false) => ({
@@ -28,7 +37,7 @@ const measure = (title, value, allRoles = false) => ({
 /** @type {{title: string, numeric?: boolean, cell: (node: ClusterNode) => Node | string, order: Order}[]} */
 const columns = [
   { title: "Node", cell: (node) => node.name, order: byName },
-  { title: "State", cell: (node) => h("span", {}, badge(node.state), node.slow ? ` ${node.slow}` : ""), order: troubleFirst },
+  { title: "State", cell: stateCell, order: troubleFirst },
   { title: "Domain", cell: (node) => node.domain, order: (a, b) => collator.compare(a.domain, b.domain) },
   measure("Writing", (node) => node.open_tenants),
   measure("Standing by", (node) => node.standing_by),
@@ -50,8 +59,8 @@ export function nodesCard() {
   /** @type {(node: ClusterNode, busiest: number) => HTMLElement} */
   function square(node, busiest) {
     const element = h("span", {
-      className: `${node.state} ${node.role}`,
-      title: `${node.name}: ${node.state}, ${number(node.commits_per_s)} commits/s`,
+      className: `${stateOf(node)} ${node.role}`,
+      title: `${node.name}: ${stateOf(node)}, ${number(node.commits_per_s)} commits/s`,
       onclick() {
         filter.value = node.name;
         draw();
@@ -78,7 +87,7 @@ export function nodesCard() {
     map.classList.toggle("dense", nodes.length > 200);
 
     const text = filter.value.trim().toLowerCase();
-    const alike = nodes.filter((node) => [node.name, node.role, node.state, node.domain].some((field) => field.toLowerCase().includes(text)));
+    const alike = nodes.filter((node) => [node.name, node.role, stateOf(node), node.domain].some((field) => field.toLowerCase().includes(text)));
     const named = alike.filter((node) => node.name.toLowerCase() === text);
     const matches = named.length ? named : alike;
     const sortable = columns.map((column) => ({ ...column, title: heading(column) }));

@@ -1,5 +1,5 @@
-import { getTop, refreshMs, staleMs } from "./api.js";
-import { bytes, card, h, hint, number, show, table, tenantLink, without } from "./dom.js";
+import { getTop } from "./api.js";
+import { bytes, card, filler, h, number, show, table, tenantLink, without } from "./dom.js";
 
 /** @typedef {"cpu_us" | "time_us" | "bytes"} Measure */
 
@@ -12,11 +12,10 @@ export function topCard() {
   let order = "cpu_us";
   /** @type {import("./api.js").Top} */
   let top = { seconds: 1, tenants: [] };
-  let asking = false;
 
   /** @type {(title: string, measure: Measure, format: (rate: number) => string) => import("./dom.js").Column<import("./api.js").TopTenant>} */
   const column = (title, measure, format) => ({
-    title: h("button", { onclick: () => draw((order = measure)), ariaPressed: String(order === measure) }, title),
+    title: h("button", { onclick: () => show(list, ...draw((order = measure))), ariaPressed: String(order === measure) }, title),
     numeric: true,
     cell: (tenant) => format(tenant[measure] / top.seconds),
   });
@@ -28,23 +27,14 @@ export function topCard() {
     const rows = [...top.tenants].sort((a, b) => b[by] - a[by]).slice(0, maxListed);
     const silent = top.silent_workers ?? [];
     const none = silent.length ? "None at the workers that answer." : "No tenant is running SQL.";
-    show(list, table([{ title: "Tenant", cell: (tenant) => tenantLink(tenant.name) }, ...columns], rows, none), ...without(silent));
+    return [table([{ title: "Tenant", cell: (tenant) => tenantLink(tenant.name) }, ...columns], rows, none), ...without(silent)];
   }
 
   return {
     root: card("Busiest tenants", list),
-    async update() {
-      if (asking) return;
-      asking = true;
-      const late = setTimeout(() => show(list, hint("Waiting for an answer.")), staleMs - refreshMs);
-      try {
-        top = await getTop();
-        draw(order);
-      } catch (error) {
-        show(list, hint(/** @type {Error} */ (error).message));
-      }
-      clearTimeout(late);
-      asking = false;
-    },
+    update: filler(list, async () => {
+      top = await getTop();
+      return draw(order);
+    }),
   };
 }

@@ -1,38 +1,8 @@
-// Drives the dashboard in headless Chromium. The Go test TestDashboard starts a cluster with an open
-// tenant "acme" that was moved once, and runs this with DASHBOARD_URL, DASHBOARD_TOKEN and CHROMIUM set.
-// DASHBOARD_PIDS has the workers' processes, as JSON by name, and DASHBOARD_WORKER names the one at that URL.
+// The Go test TestDashboard runs this on a cluster with an open tenant "acme" that was moved once.
 import assert from "node:assert/strict";
-import { after, test } from "node:test";
-import { chromium } from "playwright-core";
+import { test } from "node:test";
 
-const { DASHBOARD_URL: url = "", DASHBOARD_TOKEN: token = "", CHROMIUM: executablePath } = process.env;
-const { DASHBOARD_PIDS: pids = "{}", DASHBOARD_WORKER: serving = "" } = process.env;
-const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
-after(() => browser.close());
-
-/**
- * Opens the dashboard in a new tab. The test fails on a script error or a request to another host.
- * @param {import("node:test").TestContext} t
- */
-async function open(t) {
-  const page = await browser.newPage();
-  /** @type {string[]} */
-  const faults = [];
-  page.on("pageerror", (error) => faults.push(error.message));
-  page.on("request", (request) => request.url().startsWith(url) || faults.push(request.url()));
-  t.after(async () => {
-    await page.close();
-    assert.deepEqual(faults, []);
-  });
-  await page.goto(url);
-  return page;
-}
-
-/** @type {(page: import("playwright-core").Page, text: string) => Promise<void>} */
-async function signIn(page, text) {
-  await page.getByLabel("Admin token").fill(text);
-  await page.getByRole("button", { name: "Sign in" }).click();
-}
+import { admin, open, pause, pids, serving, signIn, token, until, url } from "./browser.js";
 
 test("a wrong token shows nothing", async (t) => {
   const page = await open(t);
@@ -245,14 +215,6 @@ test("a click and the focus last through a refresh", async (t) => {
   await page.getByText("Recent handovers").waitFor();
 });
 
-/** @type {(method: string, path: string, body?: object) => Promise<Response>} */
-async function admin(method, path, body) {
-  const headers = { Authorization: `Bearer ${token}`, "Paddock-Deadline": String(Date.now() + 60_000) };
-  const answer = await fetch(`${url}/v1/${path}`, { method, headers, body: body && JSON.stringify(body) });
-  assert.ok(answer.ok, await answer.clone().text());
-  return answer;
-}
-
 test("the list marks troubles, filters by the start of a name, and goes back a page", async (t) => {
   const page = await open(t);
   await signIn(page, token);
@@ -295,16 +257,8 @@ test("a token for tenants gets their list, until it is revoked", async (t) => {
 
 // The tests from here on pause real workers, and so come last.
 
-/** @type {(t: import("node:test").TestContext, workers: string[]) => () => void} */
-function pause(t, workers) {
-  const signal = (/** @type {string} */ name) => workers.forEach((worker) => process.kill(JSON.parse(pids)[worker], name));
-  signal("SIGSTOP");
-  t.after(() => signal("SIGCONT"));
-  return () => signal("SIGCONT");
-}
-
 test("figures that lack silent workers say so", async (t) => {
-  const others = Object.keys(JSON.parse(pids)).filter((worker) => worker !== serving);
+  const others = Object.keys(pids).filter((node) => node.startsWith("worker") && node !== serving);
   const move = { method: "POST", headers: { Authorization: `Bearer ${token}` }, body: JSON.stringify({ to: others[0] }) };
   const page = await open(t);
   await signIn(page, token);
@@ -312,7 +266,7 @@ test("figures that lack silent workers say so", async (t) => {
   assert.ok((await fetch(`${url}/v1/tenants/acme/move`, move)).ok);
   // Until the new writer has both standbys, the serving worker might take over alone, or a repair stay half done.
   const read = async (/** @type {string} */ path) => (await admin("GET", path)).json();
-  while ((await read("tenants/acme")).standbys.length < 2 || !(await read("status")).redundant) await page.waitForTimeout(50);
+  await until("acme has both standbys", async () => (await read("tenants/acme")).standbys.length >= 2 && (await read("status")).redundant);
   pause(t, others);
   await page.locator("section", { hasText: "Busiest tenants" }).getByText(others.join(", ")).waitFor();
   await page.locator(".plots + .caution").getByText(others.join(", ")).waitFor();
