@@ -56,12 +56,11 @@ func TestDashboardOfTagsKeysAndStores(t *testing.T) {
 	lent.ends(lent.borrower)
 
 	for name, refusal := range map[string]string{"denied": "DisabledException", "cut-off": "KMSInternalException"} {
-		s.admin("PUT /v1/groups/"+name, "").is(http.StatusOK)
-		s.admin("PUT /v1/groups/"+name+"/encryption", fmt.Sprintf(`{"kms": %q}`, aws.URL(name))).is(http.StatusOK)
-		s.create(name, fmt.Sprintf(`{"group": %q}`, name))
-		if got := bodyOf[api.KeyCheck](s.admin("GET /v1/tenants/"+name+"/key/check", "").is(http.StatusOK)); got.State != api.KeyUsable {
-			t.Fatalf("a key that is allowed is %+v", got)
-		}
+		s.create(name, "")
+		s.admin("PUT /v1/tenants/"+name+"/key", fmt.Sprintf(`{"kms": %q}`, aws.URL(name))).is(http.StatusOK)
+		s.soon("the key is usable", func() bool {
+			return bodyOf[api.KeyCheck](s.admin("GET /v1/tenants/"+name+"/key/check", "").is(http.StatusOK)).State == api.KeyUsable
+		})
 		aws.Fail(name, refusal)
 	}
 	browse(s, "features.test.js", "DASHBOARD_KMS="+aws.URL("books"))

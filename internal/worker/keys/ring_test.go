@@ -216,6 +216,9 @@ func TestOnlyADenialOfItsPresentMasterKeyWithdrawsAKey(t *testing.T) {
 	if _, err := w.ring("writer").Key(t.Context(), "stays", stays.ID(), nil); api.CodeOf(err) != api.KeyDenied || !w.stored("stays", stays).Live() {
 		t.Fatalf("it gives %v, or has lost its wrapped key", err)
 	}
+	if troubles := w.ring("writer").Troubles(); len(troubles) != 1 || troubles["stays"] == "" {
+		t.Fatalf("the troubles that it reports are %q", troubles)
+	}
 
 	w.must(w.ring("other").Rewrap(t.Context(), w.stored("own", own), Wrapping{KMS: w.master("customer"), Own: true}, nil))
 	w.changed("own")

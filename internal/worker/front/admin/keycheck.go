@@ -63,7 +63,7 @@ func (s survey) judgeKeys(f *findings) {
 		maps.Copy(troubles, load.KeyTroubles)
 	}
 	if tenants := slices.Sorted(maps.Keys(troubles)); len(tenants) > 0 {
-		f.note("Check that the workers can use the key service, and that it allows those master keys. Nothing is lost, and the tenants then serve again.",
+		f.note("Check that the workers can use the key service, and that it allows those master keys. The tenants then serve again.",
 			"Tenants whose keys couldn't be had in the last minute: %s (%s).", names(tenants), brief(troubles[tenants[0]]))
 	}
 }

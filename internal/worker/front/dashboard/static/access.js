@@ -22,9 +22,9 @@ const tokensTable = (tokens) => [
 
 /** @param {Issuer} issuer */
 function rightsOf({ tenant_claim, allow, rights_claim, schema, scope_claim, scopes = [] }) {
-  if (scope_claim) return `Those of the scopes ${scopes.join(", ")} that the claim ${scope_claim} lists.`;
+  if (scope_claim) return `Those of the scopes ${scopes.join(", ")} that the claim "${scope_claim}" lists.`;
   const rights = schema ? "all rows and the schema" : allow ? `only ${allow.join("; ") || "what needs no table"}` : "all rows, but not the schema";
-  return `In the tenant that the claim ${tenant_claim} names: ${rights}.${rights_claim ? ` The claim ${rights_claim} must allow it too.` : ""}`;
+  return `In the tenant that the claim "${tenant_claim}" names: ${rights}.${rights_claim ? ` The claim "${rights_claim}" must allow it too.` : ""}`;
 }
 
 /** @param {Issuer[]} issuers */
@@ -48,7 +48,7 @@ const clientsTable = (rules) => [
       { title: "Rule", cell: (rule) => rule.name },
       { title: "State", cell: (rule) => (rule.refused ? badge("refused", "quiet") : badge("allowed", "troubled")) },
       { title: "Last tried", cell: ({ last_use }) => (last_use ? spaced(moment(last_use.time), "on", tenantLink(last_use.tenant)) : "–") },
-      { title: "Its fault", cell: (rule) => prose(rule.fault) },
+      { title: "What it covers, and why", cell: (rule) => prose(`${rule.covers}: ${rule.fault}`) },
     ],
     rules,
     "None is known.",

@@ -32,7 +32,7 @@
  * @typedef {{name: string, scopes: string[], created?: string}} NamedToken
  * @typedef {{url: string, audience: string, tenant_claim?: string, allow?: string[], rights_claim?: string, schema?: boolean,
  *   scope_claim?: string, scopes?: string[], fetched: string}} Issuer
- * @typedef {{name: string, fault: string, refused: boolean, last_use?: {time: string, tenant: string}}} ClientRule
+ * @typedef {{name: string, covers: string, fault: string, refused: boolean, last_use?: {time: string, tenant: string}}} ClientRule
  * @typedef {{level: number, target: number, summary: string}} Upgrade
  */
 

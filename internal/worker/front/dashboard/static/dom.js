@@ -107,11 +107,11 @@ export function without(workers) {
   return workers.length ? [caution(`These figures lack the workers that don't answer: ${workers.slice(0, 5).join(", ")}${more}.`)] : [];
 }
 
-/** @type {(name: string) => HTMLElement} */
-export const tenantLink = (name) => h("a", { href: `#/tenant/${encodeURIComponent(name)}` }, name);
+/** Only a long name is broken across lines. @type {(page: string) => (name: string) => HTMLElement} */
+const linkTo = (page) => (name) => h("a", { href: `#/${page}/${encodeURIComponent(name)}`, className: name.length > 12 ? "long" : "" }, name);
 
-/** @type {(name: string) => HTMLElement} */
-export const groupLink = (name) => h("a", { href: `#/group/${encodeURIComponent(name)}` }, name);
+export const tenantLink = linkTo("tenant");
+export const groupLink = linkTo("group");
 
 /**
  * @template Row

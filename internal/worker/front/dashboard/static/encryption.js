@@ -3,6 +3,8 @@ import { badge, card, caution, groupLink, h, hint, moment, prose, spaced, table 
 
 /** @import {GroupEncryption, KeyCheck, Status} from "./api.js" */
 
+const untried = () => hint("This doesn't say that the master key works now. A tenant's page tries it.");
+
 /** Only a group with no plain copy left is called encrypted. @param {GroupEncryption} group */
 function groupBadges({ kms, counted, left, clear_at, rewrapping }) {
   if (!kms) return badge("not encrypted", "quiet");
@@ -12,7 +14,7 @@ function groupBadges({ kms, counted, left, clear_at, rewrapping }) {
 }
 
 /** @type {(group: GroupEncryption) => HTMLElement[]} */
-export const groupDetails = (group) => [groupBadges(group), h("p", {}, group.summary)];
+export const groupDetails = (group) => [groupBadges(group), h("p", {}, group.summary), ...(group.kms ? [untried()] : [])];
 
 /** It is empty unless some group is encrypted, or some key has a backup. @param {Status} status */
 export function groupsEncryptionCard({ encryption = [], key_backups = [] }) {
@@ -29,7 +31,7 @@ export function groupsEncryptionCard({ encryption = [], key_backups = [] }) {
   const backups = key_backups.map(({ where, current }) =>
     current ? hint(`The keys' backup at ${where} has every rotation and shred.`) : caution(`The keys' backup at ${where} has yet to follow a change of keys or a shred.`),
   );
-  return card("Encryption", list, ...backups);
+  return card("Encryption", list, ...backups, untried());
 }
 
 /** @type {(key: KeyCheck) => HTMLElement | undefined} */
@@ -46,7 +48,7 @@ const stages = {
 export function keyDetails(key) {
   if (!key.encryption) return [badge("not encrypted", "quiet")];
   const [state, tone, meaning] = stages[key.encryption];
-  const effect = key.state === "denied" ? "It can't be read or written until its key is allowed again" : "It may go on while it is open, but can't be woken";
+  const effect = key.state === "denied" ? "It can't be woken, and if it is open it closes within a minute" : "It may go on while it is open, but can't be woken";
   return [
     spaced(badge(state, tone), keyAlarm(key)),
     key.trouble ? caution(`${effect}: ${key.trouble}`) : "",

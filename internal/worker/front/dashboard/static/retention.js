@@ -13,8 +13,12 @@ export const holdNotice = ({ since, reason }) =>
 /** @type {(time: string) => HTMLElement} */
 const end = (time) => spaced(moment(time), endsSoon(time));
 
-/** @param {Tag[]} tags A tenant's or a group's, the earliest first. */
-export function tagsTable(tags) {
+/**
+ * @param {Tag[]} tags A tenant's or a group's, the earliest first.
+ * @param {boolean} held Whether a legal hold keeps them beyond their ends.
+ */
+export function tagsTable(tags, held = false) {
+  const until = (/** @type {string} */ time) => (held && isSoon(time) ? spaced(moment(time), badge("legal hold", "calm")) : end(time));
   /** @type {Column<Tag>[]} */
   const ofTenant = [
     { title: "State", cell: (tag) => spaced(badge(tag.state ?? ""), tag.deleted && badge("of a deleted tenant", "quiet")) },
@@ -25,7 +29,7 @@ export function tagsTable(tags) {
   const columns = [
     { title: "Tag", cell: (tag) => tag.name },
     { title: "As of", cell: (tag) => moment(tag.time) },
-    { title: "Kept until", cell: (tag) => (tag.keep_until ? end(tag.keep_until) : "no end is set") },
+    { title: "Kept until", cell: (tag) => (tag.keep_until ? until(tag.keep_until) : "no end is set") },
     ...(tags.some((tag) => tag.state) ? ofTenant : []),
   ];
   const urgent = (/** @type {Tag} */ tag) => Number(tag.state === "lost" || (tag.keep_until !== undefined && isSoon(tag.keep_until)));
@@ -34,15 +38,16 @@ export function tagsTable(tags) {
 
 /** @type {(tags: Tag[], deleted: DeletedTenant[]) => HTMLElement[]} */
 function endingSoon(tags, deleted) {
-  const all = [
-    ...tags.flatMap(({ name, group = "", keep_until }) => (keep_until ? [{ what: spaced(`The tag ${name} of`, groupLink(group)), at: keep_until }] : [])),
-    ...deleted.map(({ name, kept_until }) => ({ what: `The deleted tenant ${name}`, at: kept_until })),
+  /** @typedef {{what: import("./dom.js").Child, at: string}} Ending */
+  const soonest = (/** @type {Ending[]} */ all) => all.filter(({ at }) => isSoon(at)).sort((a, b) => Date.parse(a.at) - Date.parse(b.at));
+  const soon = [
+    ...soonest(tags.flatMap(({ name, group = "", keep_until: at }) => (at ? [{ what: spaced(`The tag ${name} of`, groupLink(group)), at }] : []))),
+    ...soonest(deleted.map(({ name, kept_until }) => ({ what: `The deleted tenant ${name}`, at: kept_until }))),
   ];
-  const soon = all.filter(({ at }) => isSoon(at)).sort((a, b) => Date.parse(a.at) - Date.parse(b.at));
-  /** @type {Column<typeof all[0]>[]} */
+  /** @type {Column<Ending>[]} */
   const columns = [{ title: "What", cell: ({ what }) => what }, { title: "When", cell: ({ at }) => end(at) }];
   return [
-    ...shortTable(columns, soon, "No group's tag, and no deleted tenant.", "They end later."),
+    ...shortTable(columns, soon, "No group's tag, and no deleted tenant.", "Tags come first."),
     hint("Tenants' own tags and branches are marked on their own pages, and certificates on the cluster's."),
   ];
 }

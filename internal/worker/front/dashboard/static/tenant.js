@@ -48,9 +48,10 @@ function heading(tenant, key) {
 async function remains(name) {
   const [key, tags, holds] = await Promise.all([checkKey(name).catch(refusal), getTags("tenants", name).catch(refusal), getLegalHolds().catch(refusal)]);
   const isNone = (/** @type {unknown} */ answer) => answer instanceof Refusal && answer.status === 404;
-  const hold = holds instanceof Refusal ? whyNot(holds) : holds.filter(({ tenant }) => tenant === name).map(holdNotice)[0];
+  const held = holds instanceof Refusal ? undefined : holds.find(({ tenant }) => tenant === name);
+  const hold = holds instanceof Refusal ? whyNot(holds) : held && holdNotice(held);
   const hasTags = tags instanceof Refusal ? !isNone(tags) : tags.length > 0;
-  return [hold, !isNone(key) && cardOf("Encryption", key, shredDetails), hasTags && cardOf("Tags", tags, tagsTable)].filter((part) => part instanceof Node);
+  return [hold, !isNone(key) && cardOf("Encryption", key, shredDetails), hasTags && cardOf("Tags", tags, (all) => tagsTable(all, held !== undefined))].filter((part) => part instanceof Node);
 }
 
 /** @type {(name: string) => import("./dom.js").Page} */
@@ -109,7 +110,7 @@ export function tenantPage(name) {
           tile("Group", groupLink(tenant.group), tenant.branch ? "a branch takes no migrations" : ""),
           tile("Requests", number(tenant.usage?.requests ?? 0), `${number((tenant.usage?.cpu_us ?? 0) / 1e6)} s of CPU`),
         ),
-        h("div", { className: "columns" }, cardOf("Tags", tags, tagsTable), cardOf("Encryption", key, keyDetails)),
+        h("div", { className: "columns" }, cardOf("Tags", tags, (all) => tagsTable(all, Boolean(tenant.legal_hold))), cardOf("Encryption", key, keyDetails)),
         ...activity,
         h("div", { className: "columns" }, card("Recent handovers", history), card("Limits", limits)),
       );

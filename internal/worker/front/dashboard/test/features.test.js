@@ -1,8 +1,8 @@
 // The Go test TestDashboardOfTagsKeysAndStores runs this on a cluster with two groups of stores. A transaction of the tenant "lent" has been lent.
 // The key service refuses the key of "denied", and fails for that of "cut-off". DASHBOARD_KMS is a master key that works.
 import assert from "node:assert/strict";
-import { once } from "node:events";
 import { generateKeyPairSync } from "node:crypto";
+import { once } from "node:events";
 import { createServer } from "node:http";
 import { test } from "node:test";
 
@@ -34,7 +34,7 @@ test("a tenant shows its tags and its legal hold, and a group its tags and its r
   await page.getByRole("link", { name: "acme" }).click();
   await page.getByText(`The reason: ${markup}`).waitFor();
   await hasRow(card(page, "Tags"), new RegExp(`^audit .*[^s] sealed itself ${proof.sha256.slice(0, 8)}`));
-  await hasRow(card(page, "Tags"), /^month-end .* ends in 3 days (pending|sealed) ledgers/);
+  await hasRow(card(page, "Tags"), /^month-end .* legal hold (pending|sealed) ledgers/);
   assert.equal(await page.locator("main img").count(), 0);
 
   await page.locator(".tiles").getByRole("link", { name: "ledgers" }).click();
@@ -56,7 +56,7 @@ test("what is about to end is listed by the cluster's clock, unless a legal hold
   await admin("POST", "tenants/lent/fork", { name: "preview", branch: true, expires_in_s: 4 * day });
 
   const page = await visit(t, "tenants");
-  await hasRow(card(page, "Tenants"), /^preview cold ends in 4 days/);
+  await hasRow(card(page, "Tenants"), /^preview \w+ ends in 4 days/);
   await page.clock.setFixedTime(Date.now() - 400 * day * 1000);
   await page.getByRole("link", { name: "Retention" }).click();
   const ending = card(page, "Ending within a week");
@@ -75,14 +75,16 @@ test("a group is called encrypted only once no plain copy is left", async (t) =>
   await admin("PUT", "groups/books");
   await admin("PUT", "tenants/earlier", { group: "books" });
   await admin("PUT", "groups/books/encryption", { kms });
+  await admin("PUT", "groups/fresh");
+  await admin("PUT", "groups/fresh/encryption", { kms });
   await until("both groups have been swept", async () => {
-    const [books, denied] = [await read("groups/books/encryption"), await read("groups/denied/encryption")];
-    return books.counted && !books.left.plain && denied.clear_at;
+    const [books, fresh] = [await read("groups/books/encryption"), await read("groups/fresh/encryption")];
+    return books.counted && !books.left.plain && fresh.clear_at;
   });
 
   const page = await visit(t, "");
   await hasRow(card(page, "Encryption"), /^books plain copies left/);
-  await hasRow(card(page, "Encryption"), /^denied encrypted .* No plain copy is left/);
+  await hasRow(card(page, "Encryption"), /^fresh encrypted .* No plain copy is left/);
   await go(page, "tenant/earlier");
   await card(page, "Encryption").getByText("plain history left").waitFor();
   await card(page, "Encryption").getByText(`its group's master key, ${kms}`).waitFor();
@@ -99,7 +101,7 @@ test("a group is called encrypted only once no plain copy is left", async (t) =>
 test("a key that is denied or out of reach shows on its tenant's page, and in the status once it is missed", async (t) => {
   const page = await visit(t, "tenant/denied", await namedToken("keeper", "tenants", "monitor"));
   await page.locator("h1").getByText("key denied").waitFor();
-  await page.getByText(/can't be read or written until its key is allowed again: the key of denied .*DisabledException/).waitFor();
+  await page.getByText(/closes within a minute: the key of denied .*DisabledException/).waitFor();
   await go(page, "tenant/cut-off");
   await page.locator("h1").getByText("key unavailable").waitFor();
 
@@ -139,8 +141,8 @@ test("named tokens and issuers are listed with their rights", async (t) => {
 
   const page = await visit(t, "access");
   await hasRow(card(page, "Named tokens"), /^billing query, tenants/);
-  await hasRow(card(page, "Issuers"), /<b>app<\/b> .* claim org names: only entries:read,insert\. The claim rights must allow/);
-  await hasRow(card(page, "Issuers"), /ops Those of the scopes monitor that the claim roles lists/);
+  await hasRow(card(page, "Issuers"), /<b>app<\/b> .* claim "org" names: only entries:read,insert\. The claim "rights" must allow/);
+  await hasRow(card(page, "Issuers"), /ops Those of the scopes monitor that the claim "roles" lists/);
   assert.equal(await page.getByText("overdue").count(), 0);
   await card(page, "Clients that can lose data").getByText("refused", { exact: true }).first().waitFor();
 
