@@ -35,3 +35,18 @@ Another tester (a model) found more. The first two rows above had been fixed onl
 | 644 KiB, where the command line had 660 kB; limits in bare bytes; advice with no tenant's name; no age for old figures | | Each as one would expect |
 
 The list also has a filter and a way back. The filter takes the start of a name, and there is no total: a part of a name, or a count, would read every head.
+
+## Before 0.6.0
+
+These were found while the dashboard was given that release's features.
+
+| What it showed | Cause | Fix |
+|---|---|---|
+| "All is well", as did `paddock status`, while a tenant's key was denied | A denial only closed the tenant, which then looked like any cold one | Workers report the keys that they have missed in the last minute. A tenant's page also tries its key, by `key/check` |
+| A slow worker that kept its tenants was green | Its state is still `up` | A reason for slowness counts too |
+| A tenant whose head can't be read had a size of 0 B | The entry has only a name | It has no figures, and is red |
+
+The list of tenants tries no key, since a page of it would take 50 calls to the key service. So a cold tenant with a denied key is only cold there, and the status misses it unless somebody wants it.
+For the same reason as the total, there is no list of shredded names, or of tenants' own tags that are about to end.
+
+**Tests** `TestDashboardOfTagsKeysAndStores` and `TestDashboardBeforeAnUpgradeIsFinished`.

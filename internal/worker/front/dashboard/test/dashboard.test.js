@@ -223,10 +223,11 @@ test("the list marks troubles, filters by the start of a name, and goes back a p
   await page.keyboard.press("Enter");
   await page.getByText("No name begins with zz.").waitFor();
 
-  const tenants = [{ name: "ab", state: "cold", group: "default", size_bytes: 659_456, writes_refused: "2_index failed" }];
+  const tenants = [{ name: "ab", state: "cold", group: "default", size_bytes: 659_456, writes_refused: "2_index failed" }, { name: "ac", state: "unreadable", group: "", size_bytes: 0 }];
   await page.route("**/v1/tenants?*", (route) => route.fulfill({ json: { tenants, next: `${new URL(route.request().url()).searchParams.get("after")}a` } }));
   await page.goto(`${url}/dashboard/#/tenants//a`);
   await page.getByRole("row", { name: /ab cold stuck .* 659 kB/ }).waitFor();
+  await page.getByRole("row", { name: "ac unreadable – – –" }).waitFor();
   for (const [link, after] of [["Next page", "a"], ["Next page", "aa"], ["Previous page", "a"]]) {
     const asked = page.waitForResponse((response) => response.url().includes(`prefix=a&after=${after}&`));
     await page.getByRole("link", { name: link }).click();

@@ -7,7 +7,7 @@ import { card, url, visit } from "./browser.js";
 test("every page works, and says what waits for the next level", async (t) => {
   const page = await visit(t, "");
   const pages = {
-    "": "serving",
+    "": "store-0, store-1, store-2",
     tenants: "acme",
     "tenant/acme": "It has no tags.",
     "group/default": "isn't encrypted",
