@@ -8,7 +8,7 @@
  *   loans?: {lent: number, recalled: number, lost: number}}} ClusterNode
  * @typedef {{what: string, do: string}} Problem
  * @typedef {{redundant: boolean, summary: string, zone_summary: string, problems: Problem[], hints?: Problem[],
- *   encryption?: GroupEncryption[], key_backups?: {where: string, current: boolean}[]}} Status
+ *   encryption?: GroupEncryption[], key_backups?: {where: string, current: boolean, lost?: {count: number}}[]}} Status
  * @typedef {{name: string, migrations: number, stuck?: string[], limits: Record<string, number>}} Group
  * @typedef {{group: string, branch?: boolean, expires_at?: string}} Kind
  * @typedef {Kind & {name: string, id: string, state: string, lease: number, writer: string, standbys: string[],
@@ -24,7 +24,7 @@
  * @typedef {{tenant: string, reason: string, since: string}} LegalHold
  * @typedef {{name: string, group?: string, time: string, keep_until?: string, deleted?: boolean, state?: string, proof?: {sha256: string}}} Tag
  * @typedef {{name: string, group: string, deleted_at: string, kept_until: string, size_bytes: number, only_tags?: boolean}} DeletedTenant
- * @typedef {{group: string, kms?: string, counted: boolean, left: {plain?: number, keys?: number, trouble?: string}, rewrapping: boolean,
+ * @typedef {{group: string, kms?: string, counted: boolean, left: {plain?: number, workers?: string[], trouble?: string}, rewrapping: boolean,
  *   clear_at?: string, summary: string}} GroupEncryption
  * @typedef {{encryption?: "converting" | "plain_history" | "encrypted", kms?: string, own?: boolean,
  *   state?: string, trouble?: string, shredded_at?: string, plain_before?: boolean}} KeyCheck

@@ -9,7 +9,7 @@ const untried = () => hint("This doesn't say that the master key works now. A te
 function groupBadges({ kms, counted, left, clear_at, rewrapping }) {
   if (!kms) return badge("not encrypted", "quiet");
   const clear = clear_at !== undefined && msUntil(clear_at) <= 0;
-  const stage = !counted || left.plain ? badge("converting", "troubled") : clear ? badge("encrypted", "good") : badge("plain copies left", "troubled");
+  const stage = !counted || left.plain || left.workers ? badge("converting", "troubled") : clear ? badge("encrypted", "good") : badge("plain copies left", "troubled");
   return spaced(stage, rewrapping && badge("rotating", "troubled"), left.trouble && badge("held up", "bad"));
 }
 
@@ -28,9 +28,10 @@ export function groupsEncryptionCard({ encryption = [], key_backups = [] }) {
     encryption,
     "No whole group is encrypted.",
   );
-  const backups = key_backups.map(({ where, current }) =>
+  const backups = key_backups.flatMap(({ where, current, lost }) => [
     current ? hint(`The keys' backup at ${where} has every rotation and shred.`) : caution(`The keys' backup at ${where} has yet to follow a change of keys or a shred.`),
-  );
+    lost?.count ? caution(`It alone has ${lost.count} of the keys, which no rotation reaches. Keep it, and the master keys that paddock status names.`) : "",
+  ]);
   return card("Encryption", list, ...backups, untried());
 }
 

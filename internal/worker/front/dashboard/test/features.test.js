@@ -96,6 +96,13 @@ test("a group is called encrypted only once no plain copy is left", async (t) =>
   await go(page, "group/books");
   await page.getByText(markup).waitFor();
   assert.deepEqual(await card(page, "Encryption").locator(".badge").allInnerTexts(), ["converting", "rotating", "held up"]);
+
+  const key_backups = [{ where: "/backup/keys", current: false, lost: { count: 2 } }];
+  const status = { ...(await read("status")), key_backups };
+  await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
+  await go(page, "");
+  await page.locator(".caution").getByText("/backup/keys has yet to follow").waitFor();
+  await page.locator(".caution").getByText("It alone has 2 of the keys").waitFor();
 });
 
 test("a key that is denied or out of reach shows on its tenant's page, and in the status once it is missed", async (t) => {
