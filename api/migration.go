@@ -127,7 +127,7 @@ type Import struct {
 	// AllowMissing, as ?allow_missing=true, lets a file in whose defaults, triggers, views or virtual tables need what Paddock lacks.
 	// It also declares that the schema's calls of such functions as sha256 mean Django's.
 	AllowMissing bool
-	// FromBackup, as ?from_backup=true, says that the file is a tenant's, so that AllowMissing declares nothing that the tenant hadn't.
+	// FromBackup, as [HeaderFromBackup], says that the file is a tenant's, so that AllowMissing declares nothing that the tenant hadn't.
 	FromBackup bool
 	// KMS, as ?kms=, encrypts the tenant from the start, under a master key of its own. It needs the admin token.
 	KMS string

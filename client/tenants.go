@@ -24,7 +24,7 @@ func (c *Client) PutTemplate(ctx context.Context, name string, file io.Reader) (
 
 // PutTemplateWith is like [Client.PutTemplate], and heeds the options FloatDigits and AllowMissing.
 func (c *Client) PutTemplateWith(ctx context.Context, name string, how api.Import, file io.Reader) (t api.Template, err error) {
-	err = c.upload(ctx, "/v1/templates/"+url.PathEscape(name)+importQuery(how), file, &t)
+	err = c.upload(ctx, "/v1/templates/"+url.PathEscape(name), how, file, &t)
 	return t, err
 }
 
@@ -65,13 +65,17 @@ func (c *Client) ImportMigratedTenant(ctx context.Context, name, has string, fil
 
 // ImportTenantWith is like [Client.ImportTenant], with all the options.
 func (c *Client) ImportTenantWith(ctx context.Context, name string, how api.Import, file io.Reader) (t api.Tenant, err error) {
-	err = c.upload(ctx, tenantPath(name)+importQuery(how), file, &t)
+	err = c.upload(ctx, tenantPath(name), how, file, &t)
 	return t, err
 }
 
-func (c *Client) upload(ctx context.Context, path string, content io.Reader, out any) error {
+func (c *Client) upload(ctx context.Context, path string, how api.Import, content io.Reader, out any) error {
+	header := http.Header{}
+	if how.FromBackup {
+		header.Set(api.HeaderFromBackup, "true")
+	}
 	send := func(content io.Reader) error {
-		return c.call(ctx, &delivery.Request{Method: http.MethodPut, Path: path, Upload: content}, nil, out)
+		return c.call(ctx, &delivery.Request{Method: http.MethodPut, Path: path + importQuery(how), Header: header, Upload: content}, nil, out)
 	}
 	if file, is := content.(*os.File); is {
 		return dbfile.Send(file, send)
@@ -101,9 +105,6 @@ func importQuery(how api.Import) string {
 	}
 	if how.AllowMissing {
 		query.Set("allow_missing", "true")
-	}
-	if how.FromBackup {
-		query.Set("from_backup", "true")
 	}
 	if how.Limits != (api.Limits{}) {
 		limits, _ := json.Marshal(how.Limits) // numbers and a boolean

@@ -11,5 +11,6 @@ An independent reviewer (a model) found it by reading. No release had it.
 **Cause.** One option had two meanings. A restore always allows what is missing, since the tenant had it. For a file that another SQLite wrote last, the same option declares that its functions are Django's. We had assumed that Paddock has written every tenant last.
 
 **Fix.** A restore says that its file is from a backup, and then only the file's own stamp can declare that.
+At first it said so in a parameter, which no test sent to a real worker. The route refused that, and so would a worker of 0.5.0 during a roll. It is now a header.
 
 **Test.** `TestAnEarlierTenantTakesNoProgramsOwnFunctionForDjangos`.

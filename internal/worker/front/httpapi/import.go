@@ -48,13 +48,14 @@ func (s *Server) importTenant(w *exchange, r *http.Request, body io.Reader) erro
 	if how.KMS != "" && call.SourceOf(r.Context()).Kind != call.AdminToken {
 		return api.Errorf(api.Forbidden, "only the admin token can name a master key")
 	}
+	how.FromBackup = r.Header.Get(api.HeaderFromBackup) == "true"
 	imported, err := s.Tenants.Import(r.Context(), subject(r), how, body)
 	return w.reply(http.StatusCreated, imported, err)
 }
 
 func parseImport(query url.Values) (how api.Import, err error) {
 	how.Has, how.Group, how.KMS = query.Get("has"), query.Get("group"), query.Get("kms")
-	for name, option := range map[string]*bool{"hold": &how.Hold, "branch": &how.Branch, "allow_missing": &how.AllowMissing, "from_backup": &how.FromBackup} {
+	for name, option := range map[string]*bool{"hold": &how.Hold, "branch": &how.Branch, "allow_missing": &how.AllowMissing} {
 		if *option, err = strconv.ParseBool(cmp.Or(query.Get(name), "false")); err != nil {
 			return how, api.Errorf(api.BadRequest, "%s must be true or false", name)
 		}
