@@ -99,6 +99,14 @@ func (r *Record) SetRetention(group string, retention time.Duration) {
 	}
 }
 
+// BeginHistories notes that no group is whole before now. A restored cluster lacks the deleted tenants, and the commits that its backup missed.
+func (r *Record) BeginHistories(now time.Time) {
+	r.WholeSince = map[string]time.Time{"": now.UTC()}
+	for group := range r.Groups {
+		r.WholeSince[group] = now.UTC()
+	}
+}
+
 // HistorySince returns the time from which every tenant of a group still has all its history. now is not before this moment.
 func (r *Record) HistorySince(group string, now time.Time) time.Time {
 	if since := now.Add(-r.RetentionOf(group)); since.After(r.WholeSince[group]) {

@@ -47,7 +47,7 @@ type Record struct {
 
 	// These say what tenants keep: see keeping.go. They count only from level 4, and go by the stored names of groups.
 	Retentions map[string]time.Duration `json:"retentions,omitempty"`
-	// WholeSince has the time before which a group's history may have expired under a shorter retention.
+	// WholeSince has the time before which a group's history may have expired under a shorter retention, or stayed in a backup.
 	WholeSince map[string]time.Time      `json:"whole_since,omitempty"`
 	Tags       map[string][]GroupTag     `json:"tags,omitempty"`
 	EndedTags  []TagID                   `json:"ended_tags,omitempty"`

@@ -20,7 +20,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [access](#access) | 1 | 3 | 38 | 6 | 4 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 11 | 7 | 2 |
 | [clients](#clients) | 46 | 31 | 2 | 27 | 34 | 16 | 24 |
-| [operations](#operations) | 5 | 25 | 0 | 11 | 3 | 16 | 0 |
+| [operations](#operations) | 5 | 26 | 0 | 11 | 3 | 16 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 11 | 0 |
 
 ## sql
@@ -1146,6 +1146,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [The status says redundant while a tenant's standbys can't reach each other](redundant-with-standbys-apart.md) |
 | wrong | [The drain of a worker that was down got 409, and applied](refused-drain-applies.md) |
 | wrong | [The status calls a store misplaced after its group has its directories again](rejoined-store-stays-misplaced.md) |
+| wrong | [A restored cluster tagged a group at a time whose deleted tenants it lacked](restored-cluster-tags-a-partial-past.md) |
 | wrong | [`accept-loss --stores` says that no group was waiting, while one waits](slow-stores-seem-not-to-wait.md) |
 | wrong | [`status --redundant` and `status --wait 0s` succeed whatever the status is](status-gate-always-passes.md) |
 | wrong | [The status says "All is well" with a coordinator that has never come up](status-misses-absent-coordinator.md) |

@@ -219,3 +219,21 @@ Each call that may now be stale or incomplete was so before.
 | The tests of old copies | They are now. Three had an empty copy in place of one that is a little behind |
 | A call that its caller gave up | It is now. All three calls had been given a deadline, so none showed that it is dropped without one |
 | The engine's `moveTo`, the deadlines in the nemesis and in `site.send`, and the rest of the trials and the verifier | Yes |
+
+## Where the features of 0.6.0 meet
+
+By an independent tester (a model). There were three finds: [a prune of 0.5.0 under a legal hold](../bugs/earlier-prune-ignores-legal-hold.md),
+[a rotation during a restore](../bugs/rotation-during-restore-skips-forks.md), and [a restored cluster's new tags](../bugs/restored-cluster-tags-a-partial-past.md).
+
+**What held**
+
+- Three runs of 75 s on five workers and six tenants, two on stores and one on a bucket. Go clients without a proxy sent keyed, borrowed and concurrent transactions, with narrow rights and users. Python wrote through the C library and the proxy.
+  Meanwhile workers were killed, paused and stalled, and tenants slept, and in two runs moved. The group was encrypted and its key rotated, it was tagged, and backups ran, whole, incremental and continuous. On stores, a group was drained.
+  Each place was then restored as a new cluster. Of about 79,000 commits none was lost or applied twice, each had its user, and no tag changed.
+- `paddock verify --seed 601 --kms file --drain-groups --follow --proxy --zones`, with kills, pauses, stalls and faults in loans: 98,355 operations and 78 faults.
+- A borrowed transaction and a feed across `tenant key set`, and then a failover. No plain text was left.
+- Tags, a fork and a restore of plain history, made after the conversion. No store had plain text once the retention had passed.
+- A denied key closed the tenant within 15 s, with its feed and the names of its plain past.
+- The proxy and the commands of 0.5.0 against level 4, with names of the past and narrow tokens. No token read more than it may.
+
+Only read, with no find: late `BEGIN`s, parking, the JavaScript client's resends, lists of leases, and the stores' logs of changes. Not tried: a roll from 0.5.0 and back under this load, power cuts, and several machines.

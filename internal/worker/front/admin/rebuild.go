@@ -82,6 +82,7 @@ func (f *Fleet) BeginRebuild(ctx context.Context, backup string, from api.Rebuil
 			return notNew(r, backup)
 		}
 		r.Inherit(saved, origin)
+		r.BeginHistories(f.Tokens.Clock.Now())
 		r.Restoring, r.Restore, order.Round = backup, &order, 1
 		r.Keys, err = json.Marshal(restored)
 		return err
