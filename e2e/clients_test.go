@@ -19,6 +19,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 )
 
 const jsClients = "../clients/js"
@@ -65,6 +66,12 @@ func (r *clientRig) killWriter() {
 		}
 	}
 	r.awaitStatus(true, "")
+}
+
+func (r *clientRig) pauseWriter() {
+	r.Node("worker-1").Pause()
+	time.Sleep(3 * time.Second)
+	r.Node("worker-1").Resume()
 }
 
 func (r *clientRig) moveAndBack() {
@@ -125,9 +132,7 @@ func (r *clientRig) runJavaScript(env []string, tests ...string) {
 		case "/kill":
 			r.killWriter()
 		case "/pause":
-			r.Node("worker-1").Pause()
-			time.Sleep(3 * time.Second)
-			r.Node("worker-1").Resume()
+			r.pauseWriter()
 			r.awaitStatus(true, "")
 		case "/restart":
 			r.restartFront()
@@ -155,6 +160,16 @@ func goClientSuite(r *clientRig) {
 		"go", "test", "-count=1", "-v", "github.com/tursodatabase/libsql-client-go/tests/http")
 }
 
+func (r *clientRig) openGo(url, token string) *sql.DB {
+	connector, err := libsql.NewConnector(url, libsql.WithAuthToken(token))
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	db := sql.OpenDB(connector)
+	r.t.Cleanup(func() { db.Close() })
+	return db
+}
+
 func goClient(r *clientRig) {
 	t, tenant := r.t, r.newTenant()
 	must := func(_ any, err error) {
@@ -163,14 +178,7 @@ func goClient(r *clientRig) {
 			t.Fatal(err)
 		}
 	}
-	open := func(url, token string) *sql.DB {
-		connector, err := libsql.NewConnector(url, libsql.WithAuthToken(token))
-		must(nil, err)
-		db := sql.OpenDB(connector)
-		t.Cleanup(func() { db.Close() })
-		return db
-	}
-	db := open(tenant.URL, tenant.Token)
+	db := r.openGo(tenant.URL, tenant.Token)
 	must(db.Exec(`CREATE TABLE t(note TEXT, scan BLOB, at datetime); INSERT INTO t VALUES ('before', x'01', '2024-05-06 07:08:09')`))
 
 	// It shows only an error's text, so that must hold the code.
@@ -183,7 +191,7 @@ func goClient(r *clientRig) {
 		}
 	}
 	fails("1e999")(nil, db.QueryRow("SELECT -1e999").Scan(new(any))) // no form of an infinity reaches it as a number
-	fails("UNAUTHORIZED")(open(tenant.URL, "wrong").Exec(`SELECT 1`))
+	fails("UNAUTHORIZED")(r.openGo(tenant.URL, "wrong").Exec(`SELECT 1`))
 
 	// It adds a ROLLBACK of its own to a script that fails.
 	for code, args := range map[string][]any{"integer overflow": {math.MinInt64}, "TOO_LARGE": {strings.Repeat("x", api.MaxRequestBytes)}} {
@@ -202,7 +210,7 @@ func goClient(r *clientRig) {
 	fails("STREAM_EXPIRED")(tx.Exec(`INSERT INTO t(note) VALUES ('second half')`))
 	fails("STREAM_EXPIRED")(nil, tx.Commit())
 
-	for _, db := range []*sql.DB{db, open(tenant.WriterURL, tenant.Token)} {
+	for _, db := range []*sql.DB{db, r.openGo(tenant.WriterURL, tenant.Token)} {
 		var notes string
 		var scan []byte
 		var at time.Time
@@ -210,5 +218,52 @@ func goClient(r *clientRig) {
 		if notes != "before" || string(scan) != "\x01" || at.Year() != 2024 {
 			t.Fatalf("got %q, %q and %v", notes, scan, at)
 		}
+	}
+}
+
+// The balancer may take the tenant off worker-1 at any moment, so a fault may miss the transaction. Either way the client is told the truth.
+func TestAStockClientsTransactionsStayWholeWhileTheBalancerRuns(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	r := &clientRig{site: startSite(t, devcluster.Config{Coordinators: 1})}
+	token := r.create("books", "")
+	r.sql(token, "CREATE TABLE entries(posting INT, amount INT)").gives("")
+	db := r.openGo(r.Node("worker-0").URL+"/db/books/", token)
+	postings := 0
+	post := func(between func()) (committed bool) {
+		postings++
+		tx, err := db.Begin()
+		if err != nil {
+			return false
+		}
+		defer func() { _ = tx.Rollback() }()
+		if _, err := tx.Exec(`INSERT INTO entries VALUES (?, 100)`, postings); err != nil {
+			return false
+		}
+		between()
+		_, failed := tx.Exec(`INSERT INTO entries VALUES (?, -100)`, postings)
+		if failed != nil && !strings.Contains(failed.Error(), "STREAM_EXPIRED") {
+			return false
+		}
+		err = tx.Commit() // even after the transaction has ended, as a careless program would
+		var rows int
+		r.soon("a read succeeds", func() bool {
+			return db.QueryRow(`SELECT count(*) FROM entries WHERE posting = ?`, postings).Scan(&rows) == nil
+		})
+		if rows != 0 && rows != 2 || err == nil && rows != 2 || failed != nil && rows != 0 {
+			t.Fatalf("posting %d has %d rows. Its second half gave %v, and its commit %v", postings, rows, failed, err)
+		}
+		t.Logf("posting %d: %v; %v", postings, failed, err)
+		return err == nil
+	}
+	restart := func() {
+		r.Node("worker-1").Kill()
+		r.must(r.Node("worker-1").Start())
+		r.awaitListening(r.Node("worker-1"))
+	}
+	for _, fault := range []func(){restart, r.pauseWriter, restart} {
+		r.admin("POST /v1/tenants/books/move", `{"to": "worker-1"}`) // which is refused while it counts as slow
+		post(fault)
+		r.soon("a transaction commits", func() bool { return post(func() {}) })
 	}
 }
