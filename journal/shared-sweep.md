@@ -34,3 +34,5 @@ To count only what is pending, something must know each tenant's earlier progres
 
 - Storage could index heads by their progress, and keep a count for each. That needs a new field in every head, and counts that agree across a quorum. On S3 it needs one more write for each change.
 - The workers could keep a table of all tenants, fed by the list of changed heads. That is 180 MB at the target, and a full pass after each failure.
+
+The list of changed heads that backups use isn't enough by itself. It names a tenant, but doesn't say what that had before, so no count can be corrected by it.

@@ -42,6 +42,20 @@ With batches four times as large, on starved cores, it was 0.5 s at 100,000 and 
 
 A batch has at least one slot, so the seal grows again beyond about 8 million tenants, or 100 million files. At the target a slot has 5,000 heads and 100,000 files.
 
+## Searching slots
+
+`TestSlotsMoveUnderLoadWhileStoresFail` had come to take 40% more CPU under the race detector, and we blamed the log of changes. A profile gave the log's writes and passes only about 3%.
+The largest new cost was forgetting. After each change of the map, a store opened two iterators for every slot that had left, empty or not. A mover opened one for each slot that might yet come.
+One iterator now finds the slots that have anything, and one seek passes a whole run of empty ones.
+
+| Build | CPU-seconds of four runs, on two cores each |
+|---|---|
+| Before the log of changes | 54, 60, 66 and 86 |
+| With the log, and weights | 74, 83, 83 and 84 |
+| Now | 48, 56, 58 and 75 |
+
+The three builds ran side by side. The 86 and the 75 are from one pair of cores, on which system time was always twice the others'. The test's slots are mostly empty, so a full store gains less.
+
 ## What is left
 
 The first group can't be removed, since every node finds the cluster through it. Moves run as fast as they can, and yield to nothing.

@@ -149,11 +149,7 @@ func (m *mover) dropStrays(ctx context.Context, now *slots.Map, group int) {
 	c := &copier{mover: m}
 	var listings errgroup.Group
 	listings.SetLimit(listingsAtOnce)
-	upstream := now.Upstream(group)
-	if len(upstream) > 0 {
-		begun := m.node.disk.SlotsWithFiles()
-		upstream = slices.DeleteFunc(upstream, func(slot int) bool { _, found := slices.BinarySearch(begun, slot); return !found })
-	}
+	upstream := m.node.disk.SlotsWithFiles(now.Upstream(group))
 	rand.Shuffle(len(upstream), func(i, j int) { upstream[i], upstream[j] = upstream[j], upstream[i] }) // or the time might always run out before the same ones
 	for _, slot := range upstream {
 		q := prefixQuery(disk.Files, disk.SlotPrefix(slot), []int{slot})

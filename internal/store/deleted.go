@@ -83,7 +83,7 @@ func (n *node) askSlots(store string) (theirs []int, _ error) {
 
 // encodeSlots answers opSlots. It syncs, or a crash could bring back what the store has forgotten.
 func (n *node) encodeSlots() (b []byte, _ error) {
-	for _, slot := range n.disk.SlotsWithFiles() {
+	for _, slot := range n.disk.SlotsWithFiles(slots.All()) {
 		b = wire.Uint(b, uint16(slot))
 	}
 	return b, n.disk.Sync()

@@ -57,7 +57,7 @@ func (n *node) forgetGone(by *place) (forgot, finished bool) {
 	if by.group == 0 && by.Weighted() && n.mover.settle(n.ctx, by.head) != nil { // or it might yet be undone
 		return false, false
 	}
-	for _, slot := range gone {
+	for _, slot := range n.disk.SlotsWithFiles(gone) {
 		for key := range n.walkFrom(disk.Files, disk.SlotPrefix(slot), disk.SlotPrefix(slot)+"\xff") {
 			if forgot = true; !n.forgetFile(key, by) {
 				return forgot, false

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"context"
 	"iter"
 	"slices"
@@ -56,6 +57,26 @@ func (d *Disk) pagesOfNames() iter.Seq[[]string] {
 	}
 }
 
+// occupied returns, in order, those of the slots that have a key in a table whose keys begin with their slots.
+// One seek passes a whole run of empty slots, and what has been deleted in them.
+func (d *Disk) occupied(t Table, these []int) (found []int) {
+	it, err := d.db.NewIter(&pebble.IterOptions{LowerBound: t.key(""), UpperBound: (t + 1).key("")})
+	if !d.check(err) {
+		return nil
+	}
+	for i, slot := range slices.Sorted(slices.Values(these)) {
+		prefix := t.key(SlotPrefix(slot))
+		if (i == 0 || bytes.Compare(it.Key(), prefix) < 0) && !it.SeekGE(prefix) {
+			break
+		}
+		if bytes.HasPrefix(it.Key(), prefix) {
+			found = append(found, slot)
+		}
+	}
+	d.check(it.Close())
+	return found
+}
+
 // indexedIn returns a slot's names from one on. Some may have no head any more.
 func (d *Disk) indexedIn(slot int, from string) (names []string) {
 	prefix := SlotPrefix(slot)
@@ -74,8 +95,10 @@ func (d *Disk) NamesIn(these []int) iter.Seq[string] {
 	pages := d.pagesOfNames()
 	if d.Note(bySlotNote, new(bool)) {
 		pages = func(yield func([]string) bool) {
-			for i := 0; i < len(these) && yield(d.indexedIn(these[i], "")); {
-				i++
+			for _, slot := range d.occupied(bySlot, these) {
+				if !yield(d.indexedIn(slot, "")) {
+					return
+				}
 			}
 		}
 	}
@@ -96,7 +119,7 @@ func (d *Disk) HeadsIn(these []int, from string) iter.Seq2[string, []byte] {
 		return d.Scan(Heads, from)
 	}
 	var names []string
-	for _, slot := range these {
+	for _, slot := range d.occupied(bySlot, these) {
 		names = append(names, d.indexedIn(slot, from)...)
 	}
 	return d.headsOf(names)

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 
@@ -55,20 +54,8 @@ func SplitFileKey(key string) (name, file string) {
 	return name, file
 }
 
-// SlotsWithFiles returns the slots that have any file or mark, in order. It costs a seek for each.
-func (d *Disk) SlotsWithFiles() (all []int) {
-	it, err := d.db.NewIter(&pebble.IterOptions{LowerBound: Files.key(""), UpperBound: (Files + 1).key("")})
-	if !d.check(err) {
-		return nil
-	}
-	for more := it.First(); more; {
-		prefix, _, _ := strings.Cut(string(it.Key()[1:]), keySeparator)
-		slot, err := strconv.ParseUint(prefix, 16, 12)
-		all, more = append(all, int(slot)), d.check(err) && it.SeekGE(Files.key(prefix+keySeparator+"\xff"))
-	}
-	d.check(it.Close())
-	return all
-}
+// SlotsWithFiles returns those of the slots that have any file or mark, in order.
+func (d *Disk) SlotsWithFiles(these []int) []int { return d.occupied(Files, these) }
 
 // FileInfo describes a file, or marks it as deleted so that no peer brings it back.
 type FileInfo struct {

@@ -242,6 +242,9 @@ func (m *Map) Reopen(own, former *Map, from, to int) *Map {
 	return &next
 }
 
+// All returns every slot, in order.
+func All() []int { return where(func(int) bool { return true }) }
+
 func where(match func(slot int) bool) (slots []int) {
 	for slot := range Count {
 		if match(slot) {
