@@ -154,6 +154,7 @@ func TestAShredReachesTheNamesKeysThatOnlyTheirBackupHas(t *testing.T) {
 
 	s.cli.Prints("", "tenant shred acme")
 	s.backUp(place)
+	s.cli.Fails("it was shredded at", "backup export", place, "acme", "acme.db")
 	for path, want := range stays {
 		if _, err := os.Stat(path); (err == nil) != want {
 			t.Errorf("%s should stay: %v, but: %v", path, want, err)

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"net/http"
@@ -131,7 +130,9 @@ func printShredded(w io.Writer, done api.Shredded) {
 		fmt.Fprintf(w, "- These nodes, which didn't answer, once they are back or their disks are wiped: %s.\n", strings.Join(done.Silent, ", "))
 	}
 	fmt.Fprintln(w, "It doesn't reach:")
-	fmt.Fprintf(w, "- Its forks, which have keys of their own: %s.\n", cmp.Or(strings.Join(done.Forks, ", "), "none are known"))
+	if len(done.Forks) > 0 {
+		fmt.Fprintf(w, "- Its forks, which have keys of their own: %s.\n", strings.Join(done.Forks, ", "))
+	}
 	fmt.Fprintf(w, "- Exports, embedded replicas, and tenants made from exports or backups. `paddock audit --tenant %s` shows who took copies.\n", done.Tenant)
 	if done.PlainBefore {
 		fmt.Fprintln(w, "- Forks from before it was encrypted, and backups that have its history from then. Those are plain until they are pruned.")

@@ -159,5 +159,11 @@ func elsewhere(ctx context.Context, place Place, name string, refusal error) err
 	if found == "" {
 		return refusal
 	}
+	if s, err := loadSnapshot(ctx, place, snapshotKey(found)); err == nil {
+		e, _ := s.find(ctx, place, name)
+		if key, _ := newKeyReader(place).recordOf(ctx, e); key.Shredded {
+			return fmt.Errorf("%w: it was shredded at %s", refusal, key.At.UTC().Format(time.RFC3339))
+		}
+	}
 	return fmt.Errorf("%w, but the place still has a copy: run the same command with --snapshot %s", refusal, found)
 }
