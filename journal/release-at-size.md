@@ -15,3 +15,8 @@ paddock verify --url URL --token TOKEN --faults external --kms file:///KEY --dur
 All six lost their power five times, once only 7 s into the recovery from the last. One machine lost it once alone, and one zone once. Before each restart we deleted the proofs in memory, as a real cut would.
 Both records kept every promise that was judged, in 154,547 and 145,919 operations. The workers lent over 800 turns in the first 35 s, and 929 in the 40 s before the last cut. The longest outage was 9.2 s, of which the machines were off for 4, and nobody had to step in.
 No machine stayed off in this run.
+
+## A tenth of the target, with faults
+
+**The questions,** written before the run. The balancer now goes by a worker's queue. Does this build then serve 15,000 commits a second on twelve starved workers as well as 0.5.0, which [it didn't before](gains-on-separate-machines.md#the-third-run)?
+And what do tenants see there during an upgrade from 0.5.0, when one worker limps, and when a zone goes silent? On one machine, all workers share the cores and the disk, so no worker is full or slow by itself.
