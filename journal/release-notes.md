@@ -309,7 +309,7 @@ Bugs that are still open are in the [known issues](../docs/known-issues.md).
 - The tokens of a tenant with damaged files couldn't be revoked.
 - On saturated links, resends and needless takeovers kept the network full after the load had gone, and requests for a dead writer's tenants didn't find its successor. The Go client retried what was left of a flood for all of `RetryFor`.
 - Under overload a request could wait at a worker's gate, or for one of the proxy's connections, past its time. Light tenants' requests were shed as early as others'.
-- Unread answers could fill the proxy's memory. Past 256 MiB they now go to [files in `$TMPDIR`](../docs/internals/fine-rules/applications.md#the-proxy): give a read-only container a writable one. A small worker no longer stands by for more tenants than its memory holds.
+- Unread answers could fill the proxy's memory. Past 256 MiB they now go to [files in `$TMPDIR`](../docs/reference/clients.md#the-proxy): give a read-only container a writable one. A small worker no longer stands by for more tenants than its memory holds.
 - A tenant whose writer stopped or failed during a rollout answered no read until its migration had run again. It now serves with its old schema, and `migrate add` waits for it.
 - After your own etcd was restored from a backup, running nodes saw no change of membership.
 - `accept-loss --stores` could answer that no group was waiting when the stores were only slow.
@@ -388,7 +388,7 @@ Lost, repeated or wrong writes:
 - A migration could run twice: after a restore, a fork of the past, a skip, an import, a renamed file or a dropped `libsql_migrations`.
 - `migrate add` ran down files and down halves, took 10 before 2, and counted a file with CR line ends as applied. It now reads
   [the common tools' layouts](../docs/tenants/migrations.md#files), and refuses what is unclear.
-- One worker's wrong clock could erase tenants' history, or misdate commits. Workers now [agree on the time](../docs/internals/fine-rules/tenants.md#time).
+- One worker's wrong clock could erase tenants' history, or misdate commits. Workers now [agree on the time](../docs/reference/tenants.md#time).
 - `PRAGMA foreign_keys = 1.0` or `= 0x1` turned them off. Other switches misread such values too.
 - `changes()` could be wrong in triggers, views and defaults, and after a write to FTS5.
 - `paddock shell` dropped the CR of a CRLF inside text, in a file whose lines end in LF.

@@ -110,7 +110,7 @@ Locality does nothing for this traffic, and stays for [callers that keep to a zo
 On 12 separate workers with 40,000 tenants, standbys dropped 16,300 copies for memory, and three offers in four found none. Every first standby built a copy after 10 s.
 Copies were built and dropped by how full the page cache was, and a cache that works is full. So the guesses took the room while there was some, and then nothing could be built.
 
-Copies now have [a share of their own](../docs/internals/fine-rules/tenants.md#standbys-copies), a guess needs a tenant that commits, and a drop holds building back for a minute.
+Copies now have [a share of their own](../docs/internals/architecture.md#standbys-copies), a guess needs a tenant that commits, and a drop holds building back for a minute.
 The price is that a quiet tenant is taken over cold again, which [took about a quarter longer](standby-copies.md#failing-over) in a stampede. Fetching only the pages that are read would save little, since a file of up to 1 MB is fetched whole at its first miss.
 
 A file was read from the store that its tenant's name hashes to, which is in another zone two times in three. Reads that no client waits for now go to a store in the reader's zone.
