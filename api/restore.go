@@ -9,7 +9,7 @@ type Rebuild struct {
 	// KeyPlace is likewise where the wrapped keys are, unless that is where the place remembers.
 	KeyPlace string          `json:"key_place,omitempty"`
 	Keys     *BucketKeys     `json:"keys,omitempty"` // for the workers to read the bucket with, in place of their own
-	Cut      json.RawMessage `json:"cut"`            // which state of the backup, in the format of docs/internals/storage.md
+	Cut      json.RawMessage `json:"cut"`            // which state of the backup, in the format of docs/internals/formats.md
 	// Without are names to give up, as storage spells them. A template's tenants go with it. One with a slash is a damaged part of the index.
 	Without []string `json:"without,omitempty"`
 	// KeepTokens keeps the snapshot's signing keys, and so the tenants' and monitors' tokens that were valid then.

@@ -1,7 +1,3 @@
-// Package backup copies a whole cluster to a directory or a bucket, and brings tenants or the cluster back.
-//
-// Storage's files never change, so a backup is those files, each copied once, and snapshots that say which
-// head and files each name had. docs/internals/storage.md has the layout.
 package backup
 
 import (

@@ -8,5 +8,5 @@
 //   - Nobody goes by the lists until one pass has added the heads that were written without them (trust.go).
 //
 // Every change of a list is conditional. So any number of processes may work on one, as a worker's earlier start may.
-// docs/internals/storage.md has the objects, and journal/lease-lists.md the reasons.
+// docs/internals/formats.md has the objects, and journal/lease-lists.md the reasons.
 package leaselist

@@ -1,5 +1,5 @@
 // Package s3 keeps Paddock's shared storage in an S3 bucket, fenced by conditional writes.
-// docs/internals/storage.md describes the objects.
+// docs/internals/formats.md describes the objects.
 package s3
 
 import (

@@ -1,5 +1,5 @@
 // Package disk is one store's directory: heads and the list of files in a Pebble database, and the
-// files' bytes in packs. They never enter the database, which is slow to erase. docs/internals/storage.md describes the format.
+// files' bytes in packs. They never enter the database, which is slow to erase. docs/internals/formats.md describes the format.
 package disk
 
 import (
