@@ -89,6 +89,22 @@ Tables that a reader consults only after an error went to the reference too: the
 **The last two aims are missed by far.** Nearly all that left the guides moved, so the manual as a whole is no shorter. The guides' count includes 5,900 words of figures and generated issues, and the rest is some forty pages with one job each.
 To reach the aim we would have had to call whole pages reference, which spares nobody any reading, or to drop limits that still hold. What a newcomer must read is the first four pages of the contents, which have 4,700 words.
 
+## The end of the fine rules
+
+The fine rules were a quarter of the internals, yet nearly all were cases that a user can meet, and the guides sent users there some thirty times. Only the standbys' copies and the rehearsals of large tenants were internal.
+We had considered moving them into comments, but nobody who meets an error reads those. So they went to the reference, beside the rules that they complete where a page had those, and otherwise to six new pages.
+The layouts of a store's directory, a bucket and a backup's place joined the other formats. Comparing that page with the code showed that it lacked the bytes of the lists of leases, a backup's cursors, and several fields.
+
+| Words, by `wc -w` | Before | After |
+|---|---|---|
+| The internals | 41,200 | 31,300 |
+| The reference | 36,500 | 45,600 |
+| All of `docs/` | 117,800 | 117,000 |
+
+**The aim of 30,000 is missed, and little was deleted.** About 9,000 words moved within the manual, 430 went to the comment of package `backup`, 900 were deleted as repeats, and 400 are new.
+We had guessed that far more was said twice, but the earlier readings had taken most of that. The protocol and the formats are now over half of the internals, and must stay whole.
+Calling the page on benchmarks reference would have met the figure, and spared nobody any reading.
+
 ## Plots
 
 Figures had been copied between the README and the page on performance, and both had gone stale. One script now writes the plots and their tables from one file.
