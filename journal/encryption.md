@@ -100,3 +100,20 @@ In a profile of the workers and stores, 0.5% of the samples are in the code of e
 
 The second is missed for the quickest opens, by the call to Vault, which takes about 3 ms. That call already runs beside the lease's claim and the first read of pages.
 Only keeping sleeping tenants' keys in memory, or the second option of [where keys live](#where-keys-live), would save it.
+
+### Measured again, on cores of their own
+
+Both were repeated on twelve cores that had no other work, with Vault among them.
+
+Runs in turn still couldn't settle the CPU. With `bench app --tenants 300 mix@1500` a request took 241, 224 and 232 µs plain, and 204, 237 and 247 encrypted, and the proxies moved by as much: −12%, +5% and +5%.
+The host's speed changes from one minute to the next. So the two clusters then ran at the same time on the same eight cores, at `mix@800` each, which gives both the same noise. The proxies then agreed to 0.6%.
+
+| | Plain | Encrypted | |
+|---|---|---|---|
+| CPU for a request, side by side, µs | 313.9, 308.5, 284.4 | 313.7, 310.6, 288.7 | −0.1%, +0.7%, +1.5% |
+| A cold tenant's first commit at 1 MB, p50 in turn, ms | 13.95, 13.57, 13.44 | 13.70, 13.31, 13.70 | −2%, −2%, +2% |
+| The same at 200 MB | 11.26, 10.75, 10.24 | 12.16, 10.24, 10.75 | +8%, −5%, +5% |
+| The same for a tiny tenant with 2,000 commits | 6.33, 6.08, 5.31 | 7.74, 6.59, 6.78 | +22%, +8%, +28% |
+
+The goal for CPU is met, and so is that for a cold open but for the quickest, which takes 0.5 to 1.5 ms longer. No code was changed for this, so the earlier 3 ms probably came of the busy machine.
+What is left is a chain: the head names the key, the key's head has it wrapped, and only then can Vault be asked. It stays missed, since both ways to save the call would let a cold tenant open for a while after a denial.
