@@ -7,8 +7,9 @@
 #include <string.h>
 
 #define SCHEME "paddock:"
-#define ALPHANUMERIC "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789"
-#define HEXADECIMAL "0123456789abcdefABCDEF"
+#define DIGITS "0123456789"
+#define ALPHANUMERIC "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ" DIGITS
+#define HEXADECIMAL DIGITS "abcdefABCDEF"
 
 enum { DEFAULT_TIMEOUT_S = 60, MAX_TIMEOUT_S = 7 * 24 * 3600 };
 
@@ -69,7 +70,7 @@ static bool set_option(struct name *n, bool *tls, const char *key, const char *v
         return n->read_only || strcmp(value, "rw") == 0 || strcmp(value, "rwc") == 0;
     }
     if (strcmp(key, "request_timeout") == 0) {
-        n->timeout_s = made_of(value, "0123456789") ? strtol(value, NULL, 10) : 0;
+        n->timeout_s = made_of(value, DIGITS) ? strtol(value, NULL, 10) : 0;
         return n->timeout_s > 0 && n->timeout_s <= MAX_TIMEOUT_S;
     }
     return false;
@@ -100,8 +101,13 @@ static int parse(struct name *n, char *options, struct failure *f) {
     tenant += slashes;
     const char *host = strsep(&tenant, "/");
     if (slashes < 1 || slashes > 2 || !made_of(host, ALPHANUMERIC ".-_:[]") || !tenant ||
-        !made_of(tenant, ALPHANUMERIC ".-_@") || *tenant == '.') {
+        !made_of(tenant, ALPHANUMERIC ".-_@:+") || *tenant == '.') {
         return fail(f, SQLITE_CANTOPEN, "paddock: a tenant's name is paddock://HOST:PORT/TENANT");
+    }
+    const char *moment = strchr(tenant, '@');
+    if (moment && made_of(moment + 1, DIGITS)) { // the server would take those for a lease's number
+        return fail(f, SQLITE_CANTOPEN, "paddock: to read txid %s, open %.*s@txid-%s", moment + 1,
+                    (int)(moment - tenant), tenant, moment + 1);
     }
     bool tls = !is_loopback(host);
     if (parse_options(n, &tls, options, f)) return f->code;

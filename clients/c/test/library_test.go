@@ -6,7 +6,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"paddock/api"
 	"paddock/internal/deploy/devcluster/devtest"
 )
 
@@ -72,6 +74,22 @@ func TestTheShellImportsAndDumpsAsItDoesLocally(t *testing.T) {
 	}
 	r.want("SELECT sum(cents) FROM customers", "95")
 	matches(t, r.shell(nameAt(r.proxy), ".schema", ".backup copy.db"), `(?s)shell_add_schema.*sqlite3_backup_init`)
+}
+
+func TestANameWithAMomentReadsThePastOrFails(t *testing.T) {
+	r := newRig(t)
+	r.token = r.cluster.AdminToken // which the server lets name a lease
+	name := nameAt(r.proxy)
+	r.shell(name, "CREATE TABLE t AS SELECT 'then' AS a;")
+	tag, err := r.admin.TenantTags("acme").Create(t.Context(), "closed", api.CreateTag{})
+	must(t, err)
+	r.shell(name, "UPDATE t SET a = 'now';")
+	for _, moment := range []string{"closed", "txid-1", tag.Time.In(time.FixedZone("", 3600)).Format(time.RFC3339Nano)} {
+		matches(t, r.shell(name+"@"+moment, "SELECT a FROM t;"), `^then$`)
+	}
+	refusal, _ := r.command("/usr/bin/sqlite3", name+"@1", "UPDATE t SET a = 'lost'").CombinedOutput()
+	matches(t, string(refusal), `acme@txid-1`)
+	r.want("SELECT a FROM t", "now")
 }
 
 func TestTheManualsFirstCommandsWork(t *testing.T) {
