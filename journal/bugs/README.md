@@ -19,7 +19,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [cluster](#cluster) | 6 | 4 | 0 | 31 | 1 | 4 | 1 |
 | [access](#access) | 1 | 3 | 38 | 6 | 4 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 11 | 7 | 2 |
-| [clients](#clients) | 46 | 31 | 2 | 27 | 34 | 16 | 24 |
+| [clients](#clients) | 46 | 32 | 2 | 27 | 35 | 16 | 24 |
 | [operations](#operations) | 5 | 26 | 0 | 11 | 3 | 16 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 11 | 0 |
 
@@ -1021,6 +1021,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A Commit inside Transact commits without the key, and the call reports a failure](go-transact-own-commit-applies-twice.md) |
 | wrong | [`retryingFetch` took a gateway's `UNAVAILABLE` for "not applied"](js-believes-gateway.md) |
 | wrong | [A stopping server says "not run" to a fetch of a cursor whose batch has committed](late-fetch-says-committed-cursor-not-run.md) |
+| wrong | [The SQLite library opened the present for a name with a txid](library-takes-txid-for-lease.md) |
 | wrong, **client** | [The libsql package turns names that are also keywords into capitals](libsql-capitalises-column-names.md) |
 | wrong | [A neighbour's old file makes a tenant's feed delete rows that it still has](neighbours-old-file-makes-feed-delete-rows.md) |
 | wrong | [The proxy resent an admin call that had an `Idempotency-Key` and no body](proxy-resends-admin-call.md) |
@@ -1078,6 +1079,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [After a `Commit` that fails, a `sql.Conn` fails every statement](failed-commit-ends-conn.md) |
 | refusal | [A client whose clock is wrong fails every deferred transaction that has a savepoint](fast-clock-fails-nested-transactions.md) |
 | refusal | [A tenant's feed couldn't be read from a web page, or through the manual's own gateway](feed-unreachable-from-pages-and-gateways.md) |
+| refusal | [A forked child kept a result that its parent had dropped](forked-child-keeps-dropped-result.md) |
 | refusal | [The Go driver refuses a URL with a prefix](go-driver-refuses-gateways-url.md) |
 | refusal, **open** | [A pool of libsql-client-go has one correct call refused](go-pool-refuses-one-correct-call.md) |
 | refusal | [The JavaScript `transaction` fails when its WebSocket's server restarts](helper-gives-up-on-closed-socket.md) |

@@ -34,4 +34,3 @@ These are suspicions and oddities that are still open. [The trials](../trials/cl
 - After a power cut on a starved machine, `paddock verify` timed one long cursor at 10.8 s. Its tenant came back 9.1 s after it was sent, and it then streamed beside the backlog. We don't know how much of the rest was its own SQL.
 - A server with one file descriptor left accepts a connection, can't duplicate it for the loop, and so drops a client that should have waited.
 - A writer may leave a read-only `COMMIT`'s answer to the proxy just before [it drains](../tenant-life.md#in-the-simulation). If the proxy's question outlasts the drain, that gets `STREAM_EXPIRED`. We saw none in 9,000 such transactions beside 2,600 sleeps, some with a proxy that was paused 80 ms at a time.
-- After `fork`, a child keeps the SQLite library's socket, so the server may keep a cursor that the parent has dropped until its timeout. That was only read.

@@ -9,6 +9,7 @@
 #include <sys/param.h>
 #include <sys/random.h>
 #include <time.h>
+#include <unistd.h>
 
 enum { CONNECT_TIMEOUT_S = 5, KEEPALIVE_S = 2, UNACKNOWLEDGED_MS = 10000, ASK_EVERY_MS = 500 };
 
@@ -31,6 +32,14 @@ static curl_socket_t open_socket(void *context, curlsocktype purpose, struct cur
     int fd = socket(to->family, to->socktype | SOCK_CLOEXEC, to->protocol), ms = UNACKNOWLEDGED_MS;
     if (fd >= 0) setsockopt(fd, IPPROTO_TCP, TCP_USER_TIMEOUT, &ms, sizeof ms);
     return fd;
+}
+
+// A forked child may have the socket too, and then a mere close wouldn't tell the server to stop.
+static int close_socket(void *context, curl_socket_t fd) {
+    const struct http *h = context;
+    struct sockaddr nobody = {.sa_family = AF_UNSPEC};
+    if (h->response.part != PART_END) (void)connect(fd, &nobody, sizeof nobody); // sends a reset
+    return close(fd);
 }
 
 // This machine's name for the header Paddock-Clock, or nothing if it has none.
@@ -57,6 +66,8 @@ static CURL *new_handle(struct http *h) {
     curl_easy_setopt(c, CURLOPT_HTTP_VERSION, (long)CURL_HTTP_VERSION_1_1);
     curl_easy_setopt(c, CURLOPT_CONNECT_ONLY, 1L);
     curl_easy_setopt(c, CURLOPT_OPENSOCKETFUNCTION, open_socket);
+    curl_easy_setopt(c, CURLOPT_CLOSESOCKETFUNCTION, close_socket);
+    curl_easy_setopt(c, CURLOPT_CLOSESOCKETDATA, h);
     curl_easy_setopt(c, CURLOPT_CONNECTTIMEOUT, (long)CONNECT_TIMEOUT_S);
     curl_easy_setopt(c, CURLOPT_TCP_KEEPALIVE, 1L);
     curl_easy_setopt(c, CURLOPT_TCP_KEEPINTVL, (long)KEEPALIVE_S);

@@ -2,6 +2,7 @@
 
 import os
 import resource
+import signal
 import sqlite3
 import unittest
 from collections.abc import Callable
@@ -102,6 +103,17 @@ class Tenant(unittest.TestCase):
             with self.db:
                 self.db.execute("INSERT INTO t VALUES (?)", [begin])
         self.assertEqual(self.count(), 2)
+
+    def test_a_child_does_not_keep_a_result_that_its_parent_drops(self) -> None:
+        self.db.executescript("BEGIN; SELECT * FROM t")
+        rows = self.db.execute("SELECT zeroblob(1000) FROM generate_series(1, 1000000000)")
+        child = fork(signal.pause)
+        self.addCleanup(os.waitpid, child, 0)
+        self.addCleanup(os.kill, child, signal.SIGKILL)
+        rows.close()
+        with self.db:
+            self.db.execute("INSERT INTO t VALUES (1)")
+        self.assertEqual(self.count(), 1)
 
     def test_such_a_result_may_fail_after_its_first_rows(self) -> None:
         rows = self.db.execute("SELECT zeroblob(1000), abs(iif(value < 40000, 0, -1 << 63)) FROM generate_series(1, 50000)")
