@@ -119,6 +119,13 @@ func (b KeyBackup) LostSummary() string {
 		"keep that place, and these master keys with their earlier versions: %s.", b.Where, b.Lost.Count, some(b.Lost.Tenants), some(b.Lost.KMS))
 }
 
+// Shred is the optional body of POST /v1/tenants/{tenant}/shred.
+type Shred struct {
+	Tags []string `json:"tags,omitempty"` // as for a [Purge]
+	// LeftBehind gives up whatever tags the name's earlier tenants have in the backup from which the cluster was restored.
+	LeftBehind bool `json:"left_behind,omitempty"`
+}
+
 // A Shredded is the answer to POST /v1/tenants/{name}/shred, whose body is a [Purge].
 type Shredded struct {
 	Tenant string `json:"tenant"`

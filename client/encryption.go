@@ -33,7 +33,7 @@ func (c *Client) TenantKey(ctx context.Context, name string) (k api.TenantKey, e
 }
 
 // ShredTenant is [Client.PurgeTenantWith] for an encrypted tenant. It also destroys the name's keys, so that no backup can be read.
-func (c *Client) ShredTenant(ctx context.Context, name string, how api.Purge) (done api.Shredded, err error) {
+func (c *Client) ShredTenant(ctx context.Context, name string, how api.Shred) (done api.Shredded, err error) {
 	err = c.erase(ctx, name, "/shred", how, &done)
 	return done, err
 }

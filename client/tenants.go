@@ -187,7 +187,7 @@ func (c *Client) PurgeTenantWith(ctx context.Context, name string, how api.Purge
 	return c.erase(ctx, name, "/purge", how, nil)
 }
 
-func (c *Client) erase(ctx context.Context, name, verb string, how api.Purge, out any) error {
+func (c *Client) erase(ctx context.Context, name, verb string, how, out any) error {
 	purge := &delivery.Request{Method: http.MethodPost, Path: tenantPath(name) + verb}
 	// A gateway may deliver the call after the name has been used again. A deleted or damaged tenant shows no id.
 	if t, err := c.ShowTenant(ctx, name); err == nil {

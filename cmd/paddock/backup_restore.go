@@ -124,15 +124,6 @@ func (conn *connection) backupExport() *cobra.Command {
 	})
 }
 
-func (conn *connection) checkAmendments(cmd *cobra.Command, tenant backup.Copy) error {
-	cluster, err := conn.backupCluster()
-	if err != nil {
-		return err
-	}
-	defer cluster.Close()
-	return tenant.CheckAmendments(cmd.Context(), cluster)
-}
-
 func (conn *connection) backupRestore() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore PLACE TENANT",
@@ -152,10 +143,18 @@ tenant, as after an import: it needs new tokens, and its history starts again.`,
 			return err
 		}
 		defer c.Close()
+		cluster, err := conn.backupCluster()
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
 		if has == "" {
-			if err := conn.checkAmendments(cmd, tenant); err != nil {
+			if err := tenant.CheckAmendments(cmd.Context(), cluster); err != nil {
 				return err
 			}
+		}
+		if tenant.Key, err = tenant.KeyNow(cmd.Context(), cluster); err != nil {
+			return err
 		}
 		name := cmp.Or(*as, args[0])
 		metered, stop := showReading(cmd, "Restoring", tenant, tenant.Size)

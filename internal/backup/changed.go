@@ -16,6 +16,8 @@ import (
 	"paddock/api"
 	"paddock/internal/base/level"
 	"paddock/internal/base/parallel"
+	"paddock/internal/storage"
+	"paddock/internal/worker/tenant/deleted"
 )
 
 // A full pass lists the whole place and all the cluster's tenants. This file has the other kind, which reads only the
@@ -202,6 +204,15 @@ func (p *pass) patch(ctx context.Context, base index, patches []patch) ([]index,
 		}
 		return parts, nil
 	})
+}
+
+// noteDeleted adds a tenant's record to the scope, which may have been taken before the deletion.
+func (p *pass) noteDeleted(e entry) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.scope.Complete && !storage.IsTemplate(e.Name) {
+		p.scope.Deleted = append(p.scope.Deleted, deleted.Tenant{Name: e.Name, Head: e.head}.Key())
+	}
 }
 
 // keptNames returns the listing that a pass takes of the deleted tenants that are kept.

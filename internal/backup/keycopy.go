@@ -240,7 +240,7 @@ func (c keyCopier) compare(ctx context.Context, p keyPlace, tenant string, held 
 	var mu sync.Mutex
 	var failure error // one key's trouble doesn't keep the others from being copied or erased
 	for after := ""; ; {
-		page, err := get[api.StoredList](ctx, c.cluster, "keys?tenant="+url.QueryEscape(tenant)+"&after="+url.QueryEscape(after))
+		page, err := c.cluster.keysOf(ctx, tenant, after)
 		if err != nil || len(page.Names) == 0 {
 			_ = copying.Wait()
 			return cmp.Or(err, failure)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"iter"
+	"net/url"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -63,6 +64,30 @@ func (k *keyReader) Key(ctx context.Context, name string, id crypt.KeyID, _ []le
 		k.held.Add(id, key)
 	}
 	return key, err
+}
+
+// KeyNow returns the master key that the copy's tenant has as its own in a cluster, perhaps only since the backup.
+// It returns the copy's Key if the cluster knows of none, or may not say.
+func (c Copy) KeyNow(ctx context.Context, in *Cluster) (keys.Wrapping, error) {
+	for after := ""; ; {
+		page, err := in.keysOf(ctx, c.name, after)
+		if code := api.CodeOf(err); code == api.Forbidden || code == api.NotFound { // release 0.5.0 has no such call
+			return c.Key, nil
+		} else if err != nil || len(page.Names) == 0 {
+			return c.Key, err
+		}
+		for _, stored := range page.Names {
+			r, err := parseKey(stored)
+			if after = stored.Name; err == nil && r.Live() && r.Tenant == c.id && r.Own {
+				return r.Wrapping, nil
+			}
+		}
+	}
+}
+
+// keysOf returns a page of the records of one name's keys, or of all.
+func (c *Cluster) keysOf(ctx context.Context, tenant, after string) (api.StoredList, error) {
+	return get[api.StoredList](ctx, c, "keys?tenant="+url.QueryEscape(tenant)+"&after="+url.QueryEscape(after))
 }
 
 // viewedKeys are those of a [View]. The zero value has none.

@@ -13,7 +13,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [migrations](#migrations) | 74 | 23 | 0 | 19 | 10 | 8 | 1 |
 | [imports](#imports) | 8 | 16 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 16 | 20 | 15 | 0 | 6 | 7 | 1 |
-| [backups](#backups) | 47 | 33 | 3 | 23 | 14 | 10 | 0 |
+| [backups](#backups) | 48 | 34 | 4 | 23 | 14 | 10 | 0 |
 | [replication](#replication) | 17 | 3 | 1 | 21 | 3 | 5 | 2 |
 | [storage](#storage) | 26 | 6 | 9 | 39 | 5 | 12 | 2 |
 | [cluster](#cluster) | 6 | 4 | 0 | 31 | 1 | 4 | 1 |
@@ -543,6 +543,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A rotation said nothing of the keys that only their backup has](rotation-silent-on-keys-that-storage-lost.md) |
 | loss | [A run that overlapped another left later snapshots naming files that were gone](second-run-poisons-backups.md) |
 | loss | [If runs were further apart than the retention, a tenant that had gone back wasn't set aside](short-retention-skips-set-aside.md) |
+| loss | [A shred in a restored cluster destroyed kept tags without asking](shred-destroys-tags-left-in-a-backup.md) |
 | loss | [A continuous backup skipped what changed while its machine was suspended](suspended-follower-leaves-a-gap.md) |
 | loss | [A sweep could delete a part of the past of a tenant whose long log 0.4.0 had restored](sweep-misses-late-files-of-long-restore.md) |
 | loss | [`--without` takes sound pages from a tenant that is in use](without-drops-what-a-tenant-uses.md) |
@@ -579,9 +580,11 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [After an interrupted backup, the next snapshot had tenants twice](resumed-backup-doubles-tenants.md) |
 | wrong | [With `backup run --every` to two places, the death of one was never reported](second-series-silences-dead-backup.md) |
 | wrong | [A snapshot that lacked a tenant's template succeeded, and passed its check](snapshot-lacks-its-tenants-template.md) |
+| wrong | [A snapshot lacked the tags of a tenant that had just been deleted](snapshot-misses-a-late-deletions-tags.md) |
 | wrong | [A snapshot paired a bad migration's rows with the amended plan](snapshot-pairs-bad-migration-with-amended-plan.md) |
 | leak | [A tenant that a backup missed was given its purged namesake's books](missed-tenant-keeps-purged-namesake.md) |
 | leak | [A prune could leave an erased tenant in the place without a word](prune-hides-what-it-kept.md) |
+| leak | [A copy from a backup was plain, though its tenant had since got a master key](restored-copy-lacks-a-later-master-key.md) |
 | leak | [A shred missed the keys that storage had lost](shred-misses-keys-that-storage-lost.md) |
 | outage | [One archived file ends a tenant's backups for good](archived-file-ends-tenants-backups.md) |
 | outage | [A backup's program ignored the cluster's level](backup-ignored-the-level.md) |

@@ -33,9 +33,6 @@ These were only read:
 - By reading, a listing writes to settle heads, so a backup may fail on full stores.
 - With several URLs, `backup restore` once ended with an unknown outcome, when a worker on saturated cores was silent.
 - A follower that is killed leaves its folder in the temporary directory.
-- By reading, `tenant shred` in a restored cluster destroys the keys of the name's deleted tenants without asking for the names of their tags, which only the old place has.
-- By reading, `backup restore` from a snapshot older than a tenant's `key set` gives a copy without that master key, and doesn't say so.
-- By reading, if a tenant is deleted during a run and its worker dies before recording that, the snapshot neither keeps its tags nor counts it as left behind.
 
 ## Left by the checks of the fixes since 0.4.0
 

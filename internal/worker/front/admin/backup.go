@@ -14,6 +14,8 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
+	"paddock/internal/base/parallel"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages/pagefile"
@@ -52,6 +54,14 @@ func (t *Tenants) listStored(ctx context.Context, q storage.Query) (api.StoredLi
 		}
 		return nil, nil
 	})
+	if err == nil {
+		err = parallel.Times(ctx, settledAtOnce, len(entries), func(ctx context.Context, i int) error {
+			if e := &entries[i]; deleted.Pending(e.Head) && t.recordKept(ctx, e.Name, e.Head) != nil {
+				e.Unreadable = true // so the name is missed, and keeps its copy
+			}
+			return nil
+		})
+	}
 	list := api.StoredList{Names: []api.Stored{}}
 	for _, e := range entries {
 		stored := api.Stored{Name: e.Name, Tag: e.Tag, Unread: e.Known}
@@ -61,6 +71,15 @@ func (t *Tenants) listStored(ctx context.Context, q storage.Query) (api.StoredLi
 		list.Names = append(list.Names, stored)
 	}
 	return list, err
+}
+
+// recordKept comes before a backup hears of a deletion, which may have been cut short before its record was made.
+// Only that record brings the tenant among those of [Tenants.ListKept].
+func (t *Tenants) recordKept(ctx context.Context, name string, last lease.Head) (err error) {
+	if level.Has(level.Fourth) && !storage.IsTemplate(name) && t.outlastsRetention(deleted.Tenant{Name: name, Head: last}) {
+		_, err = t.kept(ctx, name)
+	}
+	return err
 }
 
 // Capture returns a head that holds every commit acknowledged so far, and files among which are all that
@@ -85,8 +104,10 @@ func (t *Tenants) Capture(ctx context.Context, name string) (api.Stored, error) 
 		}
 	}
 	if api.CodeOf(err) == api.TenantNotFound { // the name leaves the backup, so that must be sure (S3)
-		if _, err = t.settled(ctx, name); err == nil {
+		if head, err = t.settled(ctx, name); err == nil {
 			err = api.Errorf(api.Conflict, "%s is being created or deleted", name)
+		} else if deleted.Pending(head) {
+			err = cmp.Or(t.recordKept(ctx, name, head), err)
 		}
 	}
 	return api.Stored{}, err
@@ -134,7 +155,7 @@ func headToCopy(k deleted.Tenant) lease.Head {
 }
 
 // CaptureDeleted is [Tenants.Capture] for the deleted tenant with that id, while its retention lasts, or if forTags while
-// it is one of [Tenants.ListKept]. It writes nothing.
+// it is one of [Tenants.ListKept].
 func (t *Tenants) CaptureDeleted(ctx context.Context, name, id string, forTags bool) (api.Stored, error) {
 	if err := CheckName(name); err != nil {
 		return api.Stored{}, err
@@ -150,6 +171,11 @@ func (t *Tenants) CaptureDeleted(ctx context.Context, name, id string, forTags b
 	})
 	if i < 0 {
 		return api.Stored{}, cmp.Or[error](err, api.Errorf(api.NotFound, "no such deleted tenant %q is kept", name))
+	}
+	if kept[i].At.IsZero() {
+		if err := t.recordKept(ctx, name, kept[i].Head); err != nil {
+			return api.Stored{}, err
+		}
 	}
 	stored, err := t.withFiles(ctx, name, headToCopy(kept[i]))
 	if forTags {

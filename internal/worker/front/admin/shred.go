@@ -23,9 +23,14 @@ const shredTime = time.Minute
 
 // Shred purges every tenant that has the name or had it, and destroys their keys. So no copy of them can be read, in any backup.
 // Run again, it finishes what was cut short.
-func (t *Tenants) Shred(ctx context.Context, name string, how api.Purge) (done api.Shredded, _ error) {
+func (t *Tenants) Shred(ctx context.Context, name string, how api.Shred) (done api.Shredded, _ error) {
 	if err := t.checkShred(ctx, name); err != nil {
 		return done, err
+	}
+	if t.Record().FromBackup() && !how.LeftBehind {
+		if err := t.checkNoneLeftBehind(ctx, name); err != nil {
+			return done, err
+		}
 	}
 	if err := t.Purge(ctx, name, how.Tags...); err != nil && api.CodeOf(err) != api.TenantNotFound {
 		return done, err
@@ -93,6 +98,34 @@ func (t *Tenants) checkShred(ctx context.Context, name string) error {
 		}
 	}
 	return api.Errorf(api.Conflict, "%[1]s isn't encrypted, so it has no key to destroy: `paddock tenant delete %[1]s --purge` erases it from the cluster, but not from backups", name)
+}
+
+// checkNoneLeftBehind refuses to destroy the key of a tenant that the cluster doesn't have. A restore brings
+// the keys of deleted tenants, but not their tags, so no purge would ask about those.
+func (t *Tenants) checkNoneLeftBehind(ctx context.Context, name string) error {
+	if err := t.checkUnheld(ctx, name); err != nil { // which no flag overrides
+		return err
+	}
+	records, err := t.keysOf(ctx, name)
+	if err != nil {
+		return err
+	}
+	state, err := t.state(ctx, name)
+	if err != nil {
+		return err
+	}
+	kept, err := t.kept(ctx, name)
+	if err != nil {
+		return err
+	}
+	for _, r := range records {
+		live := state.Head.Exists() && state.Head.Tenant == r.Tenant
+		if r.Live() && !live && !slices.ContainsFunc(kept, func(k deleted.Tenant) bool { return k.Head.Tenant == r.Tenant }) {
+			return api.Errorf(api.Kept, "this cluster was restored, and has the key of an earlier %[1]s, whose tags may be in the old backup: "+
+				"see them with `paddock backup tags OLD-PLACE %[1]s`, and add --left-behind to erase those too", name)
+		}
+	}
+	return nil
 }
 
 // doomedKeys lists a name's keys, and then claims the name. That stops any creation whose key was listed, unless it has

@@ -26,7 +26,7 @@ func (s *Server) encryptionRoutes() {
 }
 
 func (s *Server) shredTenant(w *exchange, r *http.Request) error {
-	var how api.Purge
+	var how api.Shred
 	if err := w.decode(r, &how); err != nil {
 		return err
 	}

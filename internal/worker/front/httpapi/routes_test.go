@@ -32,7 +32,7 @@ var fieldsOf = map[string]string{
 	"POST /v1/tenants/{name}/fork":        "name at_txid at_time branch expires_in_s at_tag",
 	"POST /v1/tenants/{name}/restore":     "at_txid at_time undoes at_tag",
 	"POST /v1/tenants/{name}/purge":       "tags",
-	"POST /v1/tenants/{name}/shred":       "tags",
+	"POST /v1/tenants/{name}/shred":       "tags left_behind",
 	"PUT /v1/tenants/{name}/key":          "kms",
 	"PUT /v1/groups/{name}/encryption":    "kms",
 	"PUT /v1/backup/cursor":               "place snapshot cursor",
