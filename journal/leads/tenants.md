@@ -33,6 +33,8 @@ These were only read:
 - By reading, a listing writes to settle heads, so a backup may fail on full stores.
 - With several URLs, `backup restore` once ended with an unknown outcome, when a worker on saturated cores was silent.
 - A follower that is killed leaves its folder in the temporary directory.
+- A restored cluster lets a group that was created after the restore be tagged at an earlier time. If a deleted group had that name then, the tag lacks its tenants.
+- By reading, a cluster that was restored from an older snapshot doesn't know the tags and holds that were made since, so a shred doesn't ask about those of a tenant that it has.
 
 ## Left by the checks of the fixes since 0.4.0
 

@@ -237,3 +237,20 @@ By an independent tester (a model). There were three finds: [a prune of 0.5.0 un
 - The proxy and the commands of 0.5.0 against level 4, with names of the past and narrow tokens. No token read more than it may.
 
 Only read, with no find: late `BEGIN`s, parking, the JavaScript client's resends, lists of leases, and the stores' logs of changes. Not tried: a roll from 0.5.0 and back under this load, power cuts, and several machines.
+
+## Beside a loan, and paddock-fetch's resends
+
+By another independent tester (a model), on real processes of one machine. The leads of the trial above gave three finds: [a shred in a restored cluster](../bugs/shred-destroys-tags-left-in-a-backup.md),
+[a deletion during a backup](../bugs/snapshot-misses-a-late-deletions-tags.md), and [a plain copy of a tenant with its own key](../bugs/restored-copy-lacks-a-later-master-key.md). Loans gave none. The scripts were not kept.
+
+**What held**
+
+- One caller ran lent transactions back to back, and each of these began while one was lent, six times: a revocation of the tenant's tokens or of a subject's, a shred, a deletion, a lower limit, a move, a sleep, a tag, a restore and a migration.
+  So did the end of a signing key and of a named token, three times or more, and a key that Vault denied, once. In over 1,100 loans no transaction was partial, lost or applied twice, and none got an answer that a finished call forbade.
+- `upgrade finish` from level 4 to a posed level 5 during a loan, and from 3 to 4 between offers. Nothing is lent at level 3.
+- Both revocations, a limit, a deletion, a shred, a sleep and a restore, once each while the borrower was paused. It answered nothing afterwards.
+- `paddock-fetch` with no proxy for 130 s, on shared connections with and without a proxy's token, and on plain `fetch`. It was made to take the first standby for near. There were 29 kills and 29 pauses, at random or at a loan's steps.
+  Of 47,134 transactions and 78,608 one-request writes that succeeded, each applied once, with the numbers that it had been given. It resent 52 lent `COMMIT`s and 163 writes. None of 180 failed transactions left a row, and no read was stale.
+- With the program of 0.5.0: its prune refuses a place of level 4. A tenant whose trigger calls its own `sha256` still refuses to run Django's after `backup restore`, on 0.5.0's workers and at either level.
+
+The proof before a wake's write on S3 was only read.
