@@ -26,3 +26,14 @@ An independent tester (a model) read `clients/c` against [its manual](../../docs
 | The tests skip without their tools | All skipped with only Go on `PATH`, with and without the tag `long`. Eloquent's passed without the PHP packages that `.ci/run` wouldn't install |
 
 TLS, JDBC, Active Record and speed weren't tried beyond the project's own tests. `.ci/run` wasn't run on a new machine: its packages were resolved by `apt-get -s` against an empty system.
+
+## Beside the other features
+
+A second tester (a model) used Python's `sqlite3` and Django on real clusters, with encrypted tenants but for the roll. It found [a txid that opened the present](../bugs/library-takes-txid-for-lease.md), and [a result that a forked child kept](../bugs/forked-child-keeps-dropped-result.md).
+
+| What held | What was tried |
+|---|---|
+| A roll loses and repeats nothing | Workers went from 0.5.0 to this release, back and forward, under the library, `/v1/execute` and `POST /`. All 10,587 writes were there once. `foreign_keys=OFF` and `last_insert_rowid()` lasted, though 29 attempts to turn the keys off were refused |
+| A session never writes on what it read before a change | Six kinds of session each met a restore, a sleep, a killed writer and an undelete. Django's `atomic()` met a restore, a sleep and a migration. Each transaction failed or kept its snapshot |
+| A cursor is whole or fails | 60 MB from a tenant and from its tag, through a restore, a sleep and the end of the worker |
+| The older calls apply once, and name their user | 1,108 keyed writes under limited rights, each answered twice, through five killed writers. The feed had the right subject and user for each |
