@@ -59,3 +59,43 @@ The client had a retry for clusters of 0.1.0, which was deleted. Workers still t
 
 Saving had stopped working unnoticed, since CI never saves: a first migration beside imported tenants now needs a baseline.
 `amended/` has the third level's marks of migrations. No archive has a page with the hash of zeros, and nobody checked whether one has a head with a floor.
+
+## The check before 0.6.0
+
+Every archive opened. But no archive has a backup that lies in a bucket, those from a bucket are never restored as a cluster, and none was killed under load. So a developer (a model) also ran each release's own build, on stores and on SeaweedFS.
+Each cluster had eight tenants, was backed up to a folder and to a bucket, and was then killed while seven took commits, with about 3,000 to 4,000 acknowledged. The new build had to have each of those, before and after `upgrade finish` and after a sleep. Each backup was then checked, and restored as a new cluster.
+
+| Release | Stores | Bucket | Killed | Backup |
+|---|---|---|---|---|
+| 0.1.0 (87dad97) | Archive, and by hand | Likewise | Likewise, on both | It had none |
+| 0.2.0 (98a7e9d) | Archive, and by hand | Likewise | Likewise, on both | Archive from stores. By hand from both, in a folder and in a bucket |
+| 0.3.0 (e346665) | Archive, and by hand | Likewise | Likewise, on both | Archives from both, and by hand likewise |
+| 0.4.0 (37828cbc) | Archive, and by hand | Likewise | Likewise, on both | The same |
+| 0.5.0 (7a2a2621) | Archive, and by hand | Likewise | Likewise, on both | The same |
+
+Nothing was lost or changed.
+
+**The roll.** Ten nodes on stores went from 0.5.0 to the new build and back, one at a time, by stops and then by kills. Then the upgrade was finished, and each worker was stopped and killed once more.
+All the while 0.5.0's Go client, its `paddock-fetch` and `@libsql/client` wrote in 14 ways, directly and through 0.5.0's proxy. They read back each write, and the rows were compared with their record at the end.
+
+| Run | Commits | Longest, with its read | Errors |
+|---|---|---|---|
+| First | 68,150 | 305 ms | 1 |
+| Second | 99,045 | 98 ms | 3 |
+
+Each error was a `STREAM_EXPIRED` during the kills, and its transaction wasn't applied. The level stayed at 3 until the finish. No roll was tried on a bucket.
+The tests with `-earlier` found that the new `backup restore` [failed at a worker of 0.5.0](bugs/restore-declares-djangos-functions.md), which workers that only pose as that release can't show.
+
+**Testers' scripts for old bugs.** Of 316, 286 passed as they were, or with the header that an irreversible call now needs.
+
+| The others | Scripts |
+|---|---|
+| Passed once brought up to date, as with `--has` or `upgrade offline`, or with an older SQLite beside them | 18 |
+| They rely on what is now refused or ignored on purpose: a lone PRAGMA, libSQL's native library, or a write to an import that has no `--has` | 8 |
+| Waits for a well cluster, while the status now warns of the certificates that the script lets expire | 1 |
+| An open bug of `@tursodatabase/serverless` | 1 |
+| [Swamped stores](bugs/swamped-group-recovers-slowly.md), which we had thought fixed | 2 |
+
+None showed a loss or a wrong answer. The nine that stop early say nothing about what they were written for.
+
+**The packages.** `paddock bench app` passed its audit from the archive and from the unpacked Debian package, and Python committed through each one's library. The image was built, but not run.

@@ -63,4 +63,5 @@ var open = []bug{
 var untested = map[string]string{
 	"idle-connections-close-at-the-limit":  "it needs a send in the instant of the close; the tests of internal/base/httpconn show the close",
 	"sqlite3-import-ignores-failed-commit": "it needs the SQLite library built, so TestAnImportWhoseCommitIsLost in clients/c/test shows it",
+	"swamped-group-recovers-slowly":        "it needs minutes of load on three cores, and on busy ones a case could fail in its set-up",
 }

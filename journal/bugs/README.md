@@ -15,8 +15,8 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [tenants](#tenants) | 16 | 20 | 15 | 0 | 6 | 7 | 1 |
 | [backups](#backups) | 48 | 34 | 4 | 23 | 14 | 10 | 0 |
 | [replication](#replication) | 17 | 3 | 1 | 21 | 3 | 5 | 2 |
-| [storage](#storage) | 26 | 6 | 9 | 39 | 5 | 12 | 2 |
-| [cluster](#cluster) | 6 | 4 | 0 | 31 | 1 | 4 | 1 |
+| [storage](#storage) | 26 | 6 | 9 | 40 | 5 | 12 | 3 |
+| [cluster](#cluster) | 6 | 4 | 0 | 32 | 1 | 4 | 1 |
 | [access](#access) | 1 | 3 | 38 | 6 | 4 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 11 | 7 | 2 |
 | [clients](#clients) | 46 | 32 | 2 | 27 | 35 | 16 | 24 |
@@ -768,6 +768,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [The loss of two stores can't be accepted if no worker has its directory](store-loss-cannot-be-accepted.md) |
 | outage | [Stores that stop at the same moment can lose their proofs](stores-that-stop-together-lose-proofs.md) |
 | outage | [The more a worker can't upload, the longer it keeps its tenants](stuck-uploads-put-off-marooning.md) |
+| outage, **open** | [After a burst of wakes, stores on thin links sometimes stay swamped](swamped-group-recovers-slowly.md) |
 | outage | [After one burst of wakes, sleeping tenants stay out of reach under a load that was carried before](swamped-group-stays-down-again.md) |
 | outage | [After one burst, a group of stores stays swamped by a load that it carried before](swamped-group-stays-down.md) |
 | outage | [On S3, one head that couldn't be read failed every query across tenants](unreadable-head-fails-queries-and-migrations.md) |
@@ -807,6 +808,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A restored cluster took over the old one's notes of lost stores](restored-cluster-keeps-old-store-losses.md) |
 | outage | [A worker whose peer port is blocked can keep its tenants, and commit nothing](closed-peer-port-stops-tenants-for-good.md) |
 | outage, **open** | [A replaced host that starts while it is cut off from the whole cluster can later end its replacement](cut-off-host-ousts-its-replacement.md) |
+| outage | [One flipped bit in a head could raise the level](damaged-settings-raise-the-level.md) |
 | outage | [A record with no change raised the level](empty-change-raises-the-level.md) |
 | outage | [A worker dropped its warrant before it had a new one](failed-write-drops-the-warrant.md) |
 | outage | [After a failover, commits were acknowledged on the disks of one zone alone](failover-keeps-standby-in-own-zone.md) |
