@@ -50,7 +50,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [When a zone's survivors are busy](busy-survivors.md) | A client's window widens by time, and nothing is forwarded to a silent partner. The cores remain the limit |
 | [Dealing out the buddies](buddies.md) | Each worker is drawn equally often from each zone, so a lost zone's tenants fall evenly |
 | [Zones](zones.md) | Standbys stay out of their writer's zone, a third worker relays fences, and a worker's partners tell it that it flaps |
-| [The balancer](balancer.md) | It orders amounts, and each worker picks the tenants |
+| [The balancer](balancer.md) | It orders amounts, and each worker picks the tenants. A worker whose work queues sheds at once |
 | [A writer in its callers' zone](locality.md) | Tenants open in, and move to, the zone that their callers stay in, half-way to where the balancer would object |
 | [Standbys that keep pages](standby-copies.md) | A standby applies its own log lazily. Loans run on that copy, and a takeover adopts it |
 

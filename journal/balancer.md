@@ -75,7 +75,38 @@ We compare with the mean and not with the least loaded, or a worker that is few 
 
 The host was busy during the run of 48 s. In a run on twelve cores, the writers were even after 20 s, and the standbys after 29 s. The price is a p99 of nearly twice the calm one for that half minute.
 
+## A full worker
+
+[On starved machines](gains-on-separate-machines.md#what-stands-in-the-way), one worker refused requests while the balancer found it 77% used. The balancer added up the process's CPU and the stolen time, and the kernel's work was in neither.
+By the code, a lower limit wouldn't have been enough. Only a worker under 60% could take, one taker was chosen in every other round, and moves slowed to half of one at a time while clients waited.
+
+| Option | Verdict |
+|---|---|
+| Shed from 80% of the machine's time | Rejected on paper. Those machines were three quarters busy on average, so noise would have moved tenants all the time |
+| Shed on refusals, or on waits at the gates | Rejected on paper. A slow worker's victims have those too. And in the runs below, the gates were often empty while jobs waited 300 ms |
+| Take a full worker's CPU for its capacity, and let that fade | Not built. One bad moment would keep a worker nearly empty for many minutes |
+| **Shed on the loop's queue, and find room by the machine's idle time** | Chosen |
+
+A worker is full once its jobs have waited 20 ms on average in each of three seconds. It then counts as 100 to 125% used, by the length of that wait, and sheds down to 80% in the next round.
+Any worker without a queue takes its part, up to 85% of its machine. The full one takes nothing for two minutes. A failover's backlog doesn't count, and neither does a worker that gets under a fifth of its cores, which is for [its peers to judge](sick-workers.md).
+A worker that was called slow now needs only 40 s of health once a quarter of the others are over 80% busy. Before, half had to be. Only a unit test covers that.
+
+`paddock bench sick --fault share --cores 6 --tenants 1200 --large-mb 2 --rate 3200 --seconds 30` puts two busy loops on one worker's core. That worker then gets 50% of it, and its jobs wait 100 to 450 ms where the others' wait 0.1, much as on those machines.
+The runs had twelve AMD EPYC cores to themselves, with their data in memory. But the machine's other cores were crowded, and the same rate took from 64 to 81% of the workers' cores, which decides much.
+
+| Three runs of each, by load | Cores busy before, % | Refused | Its tenants' longest wait from 10 s on, s | Tenants moved |
+|---|---|---|---|---|
+| 0.5.0 | 64, 71, 75 | 0, 0, 5,007 | 0.5, 0.5, 6.3 | 0, 0, 0 |
+| Before (9fadf88c) | 69, 74, 78 | 951, 12,612, 56,881 | 3.2, 13.8, 11.1 | 0, 6, 5 |
+| After (90e4a7ae) | 65, 68, 81 | 562, 0, 11,618 | 0.1, 1.3, 10.4 | 57, 16, 45 |
+
+The long queue was gone after about 9, 12 and 21 s. Before, it lasted as long as the fault. In the run at 68% it came back for moments, when the others were near 85%. At 81% they had hardly any room, and ended at about 90%. The moves ended 2, 2 and 22 open transactions.
+**These runs don't show us better than 0.5.0,** which relieved nobody, but refused nothing in two of them. On one machine a worker doesn't read the idle time, so only unit tests and the model in `relief_test.go` cover that part.
+
+**The wrong guess** was that wider moves would be enough. With a giver's orders still in turn, and a fifth shed in each round, one run took 21 s and refused 5,037 requests, since every step of a move stands in the full worker's queue.
+So a full worker now carries out its orders side by side, sheds more for a longer queue, and skips checkpoints as a slow worker does. Those three weren't timed apart.
+
 ## Known limits
 
-The planner doesn't know which tenants are pinned, so it may repeat an order that moves nothing until a pin ends. It takes
-a worker's cores to be its own, and can't see other programs that use them.
+The planner doesn't know which tenants are pinned, so it may repeat an order that moves nothing until a pin ends.
+Orders go by commits, so a worker that is full of reads may need several rounds. A worker that stays too weak for its share, on a machine that hides its idle time, may be refilled and relieved every few minutes.

@@ -21,6 +21,21 @@ The crowded runs are from before the latest changes to standbys' copies, which l
 
 On 12 real workers with 40,000 tenants and 4,000 commits a second, one silent zone gave a longest wait of 3.3 s and no refusal. 40 open transactions were lost, and its return took 3.7 s. Their hosts took 13 to 21% of their time.
 
+## Once the balancer went by the queue
+
+These runs of 90e4a7ae had twelve cores to themselves, on a machine whose other cores were crowded, with their data in memory. No request was refused, and all books were right.
+
+| `paddock bench` | Longest wait, s | The others' p99 | Open transactions that failed |
+|---|---|---|---|
+| `stampede --cores 8 --large-mb 20 --via proxy --calm 15s`, twice | 1.27 and 1.13: missed | 44 and 70 ms: missed | |
+| `zone --cores 6 --tenants 1800 --large-mb 10 --warmup 16s --seconds 14`, which came to 53% load | 1.8, and 2.2 for a transaction: missed. Its return 0.25 | 3.3 to 6.2 times the calm one, for all tenants: missed | 2 |
+| `sick --cores 6 --tenants 1800 --large-mb 2 --rate 1000`, with `--fault stall` | 5.3: missed | 1.7 to 2.4 times: missed | 2 |
+| The same with `disk` | 3.4 | 1.5 to 1.7 times | 0 |
+| With `cap` | 2.5 | 0.7 to 1.0 times | 71: missed |
+| With `noisy`, at `--rate 2000`. Nobody went out, and 3 tenants moved | 0.1 | 3.8 to 10 times | 0 |
+
+So leaving quiet tenants cold didn't lengthen the stampede, as we had feared. One run of 9fadf88c with stalling workers, at 51% load where the one above had 46%, gave 10.0 s and 9 refusals. Single runs differ that much, so we claim no gain there.
+
 ## What wasn't built
 
 | Idea | Why not |

@@ -30,7 +30,9 @@ Two more changes bound what a mild verdict costs, and weren't timed by themselve
 
 In the next run on those machines, at 15,000 commits a second, one worker lost 55% of its time and had 7% idle, while others had 25 to 39%. Its process used 35% of its cores, and that was all that the balancer saw. So it gave nothing away, and in the course of the runs 38 orders gave it tenants.
 
-The balancer now counts stolen time as used, averaged over about 5 s. Such a worker takes nothing from 60% on, and from 80% on it sheds what would level it with the idlest. One order may move a tenth of its tenants, where the bound was 100. Only unit tests cover this, since pausing a process, as `bench sick` does, shows no stolen time.
+The balancer then counted stolen time as used, averaged over about 5 s. Such a worker took nothing from 60% on, and from 80% on it shed what would level it with the idlest. One order may move a tenth of its tenants, where the bound was 100. Only unit tests covered this, since pausing a process, as `bench sick` does, shows no stolen time.
+
+That sum still missed a full worker, so the balancer [now goes by the queue](balancer.md#a-full-worker).
 
 We didn't lower such a worker's fair share. Stolen time changes by the minute, and tenants would follow it even in an idle fleet.
 
