@@ -52,10 +52,10 @@ func (c *crew) needsAny(work bool) help {
 	return noHelp
 }
 
-// needs says what help a backlog calls for. width is how many runners the load needs, and patience the wait that is worth more.
-func (c *crew) needs(b backlog, width, cores int, patience time.Duration) help {
+// needs says what help a backlog calls for. width is how many runners the load needs.
+func (c *crew) needs(b backlog, width, cores int) help {
 	working := c.active + c.coming
-	worth := b.waited > patience || working < width && (b.waited > wakeAfter || b.length > wakeAfter*time.Duration(working))
+	worth := b.waited > helpAfter || working < width && (b.waited > wakeAfter || b.length > wakeAfter*time.Duration(working))
 	switch {
 	case c.active == 0:
 		return c.needsAny(b.any)

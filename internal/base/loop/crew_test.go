@@ -32,7 +32,7 @@ func TestHelpComesOnlyWhereItIsWorthAThread(t *testing.T) {
 		"a block with nothing else to do":    {crew{waiting: 1}, backlog{}, 1, noHelp},
 		"a block that leaves nobody to look": {crew{}, backlog{}, 1, callRunner},
 	} {
-		if got := c.needs(c.backlog, c.width, cores, helpAfter); got != c.want {
+		if got := c.needs(c.backlog, c.width, cores); got != c.want {
 			t.Errorf("%s gets help %d, want %d", name, got, c.want)
 		}
 	}
@@ -45,7 +45,7 @@ func TestNoWorkIsLeftToNobodyAndRunnersAreCalledOneAtATime(t *testing.T) {
 		count := func(name string) int { return rapid.IntRange(0, 3).Draw(t, name) }
 		c := crew{active: count("active"), waiting: count("waiting"), coming: count("coming"), rung: count("rung") == 0}
 		b := backlog{any: count("any") > 0, waited: time.Duration(count("waited")) * helpAfter / 2}
-		switch help := c.needs(b, 1+count("width"), 1+count("cores"), helpAfter); help {
+		switch help := c.needs(b, 1+count("width"), 1+count("cores")); help {
 		case noHelp:
 			if c.size() == 0 || b.any && c.active+c.coming == 0 {
 				t.Error("nobody comes")

@@ -25,7 +25,6 @@ type load struct {
 	runs, summons int64 // in this window
 	worked        time.Duration
 	windowStart   time.Duration
-	wakes         wakes
 
 	width int // runners that stay when they have nothing to do
 	busy  bool
@@ -45,10 +44,7 @@ func (l *load) measure(now time.Duration, cores, goThreads int) {
 	often, used := l.runs*int64(window) >= busyRuns*int64(length), l.worked.Seconds()/length.Seconds()
 	width := min(threads.Needed(used, margin), cores, goThreads-1)
 	busy := often && (width > 1 || width == 1 && l.runs > l.summons*runsPerSummons)
-	if l.wakes.endWindow(); l.wakes.slow() {
-		width = 1 // the others come once work has queued, and so do it in batches
-	}
-	if *l = (load{windowStart: now, wakes: l.wakes, width: 1, busy: busy}); busy {
+	if *l = (load{windowStart: now, width: 1, busy: busy}); busy {
 		tight := (used/float64(cores) - tightFrom) / (tightAt - tightFrom)
 		l.width, l.round = width, time.Duration(float64(tightRound)*min(max(tight, 0), 1))
 	}

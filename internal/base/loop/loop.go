@@ -135,11 +135,7 @@ func (l *loop) setActive(runners int) {
 
 // unlockAndSummon sees to it that enough runners look after the work and the sockets.
 func (l *loop) unlockAndSummon(now time.Duration) {
-	help := l.needs(l.backlog(now), l.load.width, threads.Cores(), l.load.wakes.helpAfter())
-	if help != noHelp && l.active > 0 { // or else it may get the caller's own thread
-		l.load.wakes.ask(now)
-	}
-	l.unlockAndGet(help)
+	l.unlockAndGet(l.needs(l.backlog(now), l.load.width, threads.Cores()))
 }
 
 func (l *loop) unlockAndGet(help help) {
@@ -188,7 +184,6 @@ func (l *loop) run(r *runner) {
 // work returns once the other runners can do all that there is. The caller holds mu, which is released meanwhile.
 func (l *loop) work(r *runner) {
 	now := clock()
-	l.load.wakes.arrive(now)
 	for stintEnd := now + stint; l.active < threads.Cores(); {
 		if l.load.windowEnded(now) {
 			l.load.measure(now, threads.Cores(), runtime.GOMAXPROCS(0))
@@ -248,10 +243,7 @@ func (l *loop) look(r *runner) time.Duration {
 }
 
 func (l *loop) take(r *runner, now time.Duration) {
-	if l.rung && r.rang {
-		l.rung = false
-		l.load.wakes.arrive(now)
-	}
+	l.rung = l.rung && !r.rang
 	for _, t := range r.ready {
 		l.soon(t, now)
 	}
