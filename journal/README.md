@@ -187,6 +187,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [The way with no proxy](no-proxy.md) | Our two clients do all that the proxy does, given its token |
 | [The path's floor](path-floor.md) | Packets, wakes and fsyncs are what is left, and a tick held the replicator for too long |
 | [All cores](all-cores.md) | Any number of runners share the loop, and none owns a socket or a tenant |
+| [Full machines](full-machines.md) | Spare runners are half of the added CPU, so a machine with no idle time does without them |
 | [A request's path](request-path.md) | The time is spread over twenty parts that mostly wait for memory, so a tenant's is prefetched |
 | [Fewer packets](packets.md) | Replies carry TCP's acknowledgements, and a standby that forwarded a request finishes its wait |
 | [The engine's share](engine-speed.md) | What was kept, and what was left out |

@@ -52,10 +52,13 @@ func (c *crew) needsAny(work bool) help {
 	return noHelp
 }
 
-// needs says what help a backlog calls for. width is how many runners the load needs.
-func (c *crew) needs(b backlog, width, cores int) help {
-	working := c.active + c.coming
-	worth := b.waited > helpAfter || working < width && (b.waited > wakeAfter || b.length > wakeAfter*time.Duration(working))
+// needs says what help a backlog calls for. width and full are as in [load].
+func (c *crew) needs(b backlog, width, cores int, full bool) help {
+	working, patience := c.active+c.coming, helpAfter
+	if full {
+		patience = behindAfter
+	}
+	worth := b.waited > patience || working < width && (b.waited > wakeAfter || b.length > wakeAfter*time.Duration(working))
 	switch {
 	case c.active == 0:
 		return c.needsAny(b.any)

@@ -32,7 +32,7 @@ func TestHelpComesOnlyWhereItIsWorthAThread(t *testing.T) {
 		"a block with nothing else to do":    {crew{waiting: 1}, backlog{}, 1, noHelp},
 		"a block that leaves nobody to look": {crew{}, backlog{}, 1, callRunner},
 	} {
-		if got := c.needs(c.backlog, c.width, cores); got != c.want {
+		if got := c.needs(c.backlog, c.width, cores, false); got != c.want {
 			t.Errorf("%s gets help %d, want %d", name, got, c.want)
 		}
 	}
@@ -45,7 +45,7 @@ func TestNoWorkIsLeftToNobodyAndRunnersAreCalledOneAtATime(t *testing.T) {
 		count := func(name string) int { return rapid.IntRange(0, 3).Draw(t, name) }
 		c := crew{active: count("active"), waiting: count("waiting"), coming: count("coming"), rung: count("rung") == 0}
 		b := backlog{any: count("any") > 0, waited: time.Duration(count("waited")) * helpAfter / 2}
-		switch help := c.needs(b, 1+count("width"), 1+count("cores")); help {
+		switch help := c.needs(b, 1+count("width"), 1+count("cores"), count("full") == 0); help {
 		case noHelp:
 			if c.size() == 0 || b.any && c.active+c.coming == 0 {
 				t.Error("nobody comes")
@@ -60,4 +60,14 @@ func TestNoWorkIsLeftToNobodyAndRunnersAreCalledOneAtATime(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestOnAFullMachineHelpComesOnlyOnceTheLoopIsBehind(t *testing.T) {
+	t.Parallel()
+	c := crew{active: 1}
+	for waited, want := range map[time.Duration]help{2 * helpAfter: noHelp, 2 * behindAfter: callRunner} {
+		if got := c.needs(backlog{any: true, waited: waited}, 1, 4, true); got != want {
+			t.Errorf("a wait of %v gets help %d, want %d", waited, got, want)
+		}
+	}
 }

@@ -28,6 +28,7 @@ type load struct {
 
 	width int // runners that stay when they have nothing to do
 	busy  bool
+	full  bool          // it is busy, and so are all the machine's cores
 	round time.Duration // the shortest
 }
 
@@ -39,12 +40,18 @@ func (l *load) add(worked time.Duration) {
 func (l *load) windowEnded(now time.Duration) bool { return now-l.windowStart >= window }
 
 // measure begins the next window. Of the threads that Go has just now, it leaves one to other goroutines.
-func (l *load) measure(now time.Duration, cores, goThreads int) {
+//
+// Spare runners halve the waits while they find free cores. On a full machine they only make each other dearer,
+// so there one stays, and the others come once work has queued (journal/full-machines.md).
+func (l *load) measure(now time.Duration, cores, goThreads int, full bool) {
 	length := now - l.windowStart
 	often, used := l.runs*int64(window) >= busyRuns*int64(length), l.worked.Seconds()/length.Seconds()
 	width := min(threads.Needed(used, margin), cores, goThreads-1)
 	busy := often && (width > 1 || width == 1 && l.runs > l.summons*runsPerSummons)
-	if *l = (load{windowStart: now, width: 1, busy: busy}); busy {
+	switch *l = (load{windowStart: now, width: 1, busy: busy, full: busy && full}); {
+	case l.full:
+		l.round = tightRound
+	case busy:
 		tight := (used/float64(cores) - tightFrom) / (tightAt - tightFrom)
 		l.width, l.round = width, time.Duration(float64(tightRound)*min(max(tight, 0), 1))
 	}

@@ -20,7 +20,7 @@ func TestTheLoadDecidesTheRunnersAndTheirRounds(t *testing.T) {
 		"all of the cores":        {load{runs: 6e6, worked: 8 * minute}, load{width: cores, busy: true, round: tightRound}},
 	} {
 		c.want.windowStart = minute
-		if c.had.measure(minute, cores, cores+1); c.had != c.want {
+		if c.had.measure(minute, cores, cores+1, false); c.had != c.want {
 			t.Errorf("after %s, the load is %+v, want %+v", name, c.had, c.want)
 		}
 	}
@@ -32,8 +32,21 @@ func TestRunnersLeaveAThreadToOtherGoroutines(t *testing.T) {
 	for goThreads, want := range map[int]load{1: {width: 1}, 2: {width: 1, busy: true}, 3: {width: 2, busy: true}} {
 		l := load{runs: 6e6, worked: 4 * time.Minute}
 		want.windowStart = time.Minute
-		if l.measure(time.Minute, 8, goThreads); l != want {
+		if l.measure(time.Minute, 8, goThreads, false); l != want {
 			t.Errorf("with %d threads, the load is %+v, want %+v", goThreads, l, want)
+		}
+	}
+}
+
+func TestAFullMachineLeavesABusyLoopOneRunnerAndLongRounds(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ had, want load }{
+		"quiet": {load{runs: busyRuns}, load{width: 1}},
+		"busy":  {load{runs: 6e6, worked: 4 * time.Minute}, load{width: 1, busy: true, full: true, round: tightRound}},
+	} {
+		c.want.windowStart = time.Minute
+		if c.had.measure(time.Minute, 8, 9, true); c.had != c.want {
+			t.Errorf("a %s loop's load is %+v, want %+v", name, c.had, c.want)
 		}
 	}
 }

@@ -108,6 +108,7 @@ type loop struct {
 	epoch    uint64 // see [crew.active]
 	spinning bool   // a runner that waits does so
 	load     load
+	machine  machine
 	watchdog *watchdog
 	idle     []*runner // the latest last
 }
@@ -135,7 +136,7 @@ func (l *loop) setActive(runners int) {
 
 // unlockAndSummon sees to it that enough runners look after the work and the sockets.
 func (l *loop) unlockAndSummon(now time.Duration) {
-	l.unlockAndGet(l.needs(l.backlog(now), l.load.width, threads.Cores()))
+	l.unlockAndGet(l.needs(l.backlog(now), l.load.width, threads.Cores(), l.load.full))
 }
 
 func (l *loop) unlockAndGet(help help) {
@@ -186,7 +187,9 @@ func (l *loop) work(r *runner) {
 	now := clock()
 	for stintEnd := now + stint; l.active < threads.Cores(); {
 		if l.load.windowEnded(now) {
-			l.load.measure(now, threads.Cores(), runtime.GOMAXPROCS(0))
+			if l.load.measure(now, threads.Cores(), runtime.GOMAXPROCS(0), l.machine.full.Load()); l.load.busy {
+				l.machine.follow(now)
+			}
 			l.shortestRound = l.load.round
 			l.doubt() // or a runner that is held up would count for as long as the others feed the watchdog
 		}
