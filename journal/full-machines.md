@@ -8,7 +8,7 @@ A request of [the application's mix](app-baseline.md) takes a quarter more CPU t
 
 ## How we measured
 
-A scratch build changed its switches at random every 200 to 700 ms within one run of `bench app`, and filed CPU and waits under each. A difference in CPU then has a standard error of 2 to 5 µs. The p99s of one such run are rough.
+[A scratch build](../results/switches.patch) changed its switches at random every 200 to 700 ms within one run of `bench app`, and filed CPU and waits under each. A difference in CPU then has a standard error of 2 to 5 µs. The p99s of one such run are rough.
 The machines were virtual, with 32 cores (AMD EPYC) and real fsyncs. Some were starved by other guests. CPU is in µs a request, of workers and proxies, and waits are in ms.
 
 ## The account
@@ -63,7 +63,11 @@ Whole runs in turn, of `bench app --tenants 1000 --large-mb 3 --cores 8 --zones 
 | A read's p99 | 5.7; 5.9; 6.0 | 12.0; 12.2; 12.7 | 9.7; 9.7; 9.7 |
 | A one-request commit's | 23; 23; 24 | 30; 32; 39 | 28; 28; 31 |
 
-**So in that run 0.5.0 is still the better.**
+**So in that run 0.5.0 is still the better.** Most of its transactions are lent, which the run with concurrent ones lacked. In one profile of each build, on a busier host, workers took 116 µs and 171.
+Borrowers' runs, with the records that they first apply, had 25 of those 55, and copies' upkeep 3. Forwarding and the peers' sockets had 8 more than in 0.5.0.
+
+**We tried lending only contended tenants' turns, and left it out.** Flat out on 8 cores and on 6, with the copies still kept, it saved 5 and 4 µs, and made 0 and 1% more requests. A transaction's p50 rose from 24 to 28 ms and from 29 to 33, while a read's fell by a tenth.
+The first request still passes the standby, so to save the rest its callers would have to learn that it is full. In those two runs the cores were 12 to 19% idle, so the rule above seldom applied.
 
 ## Wrong guesses
 
