@@ -30,6 +30,13 @@ func largePlace(s site) string {
 	return place
 }
 
+// runBackup has no key service, since a backup needs none.
+func (s site) runBackup(place string, more ...string) (r backup.Result) {
+	s.t.Helper()
+	s.must(json.Unmarshal([]byte(s.operator("VAULT_ADDR=", "VAULT_AGENT_ADDR=").Prints("", "backup run --json", append(more, place)...)), &r))
+	return r
+}
+
 func TestAClusterIsRestoredFromASnapshotOfOnlyWhatHadChanged(t *testing.T) {
 	t.Parallel()
 	t.Run("on stores", func(t *testing.T) { testRestoreFromChanges(startVaultSite(t, devcluster.Config{})) })
@@ -45,10 +52,6 @@ func TestAClusterIsRestoredFromASnapshotOfOnlyWhatHadChanged(t *testing.T) {
 func testRestoreFromChanges(s vaultSite) {
 	t := s.t
 	place, other, keyPlace := largePlace(s.site), largePlace(s.site), t.TempDir()
-	run := func(place string) (r backup.Result) {
-		s.must(json.Unmarshal([]byte(s.cli.Prints("", "backup run --json", place)), &r))
-		return r
-	}
 	sleep := func(names ...string) {
 		for _, name := range names {
 			s.admin("POST /v1/tenants/"+name+"/sleep", "").is(http.StatusOK)
@@ -71,11 +74,11 @@ func testRestoreFromChanges(s vaultSite) {
 	sleep(books...)
 	s.cli.Prints("Snapshot", "backup run", place, "--keys", keyPlace)
 	s.cli.Prints("Snapshot", "backup run", other, "--keys", t.TempDir())
-	s.eventually("runs read only what has changed", func() bool { return !run(place).LastFull.IsZero() && !run(other).LastFull.IsZero() })
+	s.eventually("runs read only what has changed", func() bool { return !s.runBackup(place).LastFull.IsZero() && !s.runBackup(other).LastFull.IsZero() })
 	if len(s.Role("store")) > 0 { // they remember only just enough as yet, and allow a sixteenth more for clocks
 		time.Sleep(10 * time.Second)
-		run(place)
-		run(other)
+		s.runBackup(place)
+		s.runBackup(other)
 	}
 	s.cli.Prints("", "backup prune --keep-days 0", place)
 
@@ -94,10 +97,10 @@ func testRestoreFromChanges(s vaultSite) {
 	s.create("new", `{"template": "ledger", "group": "books"}`)
 	secret("late", "second")
 	s.cli.Prints("", "tenant shred shredded")
-	run(other) // which must use up nothing of the first place's changes
-	first := run(place)
+	s.runBackup(other) // which must use up nothing of the first place's changes
+	first := s.runBackup(place)
 	s.book("open", "300") // with no change of its head
-	if last := run(place); first.LastFull.IsZero() || last.LastFull.IsZero() || last.Tenants != 9 {
+	if last := s.runBackup(place); first.LastFull.IsZero() || last.LastFull.IsZero() || last.Tenants != 9 {
 		t.Fatalf("the runs gave %+v and %+v", first, last)
 	}
 	s.keyed().Prints("is sound: 9 tenants", "backup check --pages", place)

@@ -44,7 +44,7 @@ func TestEveryReleaseKeepsItsLevelsAndHolds(t *testing.T) {
 			// These are made here, from its backup and its deleted tenant.
 			"short-backup": {three, api.HeldRestore}, "restored-backup": {"0;1;", api.HeldImport}, "past-backup": {"0;1;", api.HeldRestore}, "deleted": {three, ""},
 		},
-		"0.3": third(), "0.3.0": third(), "0.4.0": third(), "0.5.0": third(),
+		"0.3": third(), "0.3.0": third(), "0.4.0": third(), "0.5.0": third(), "0.6.0": third(),
 	} {
 		t.Run(release, func(t *testing.T) {
 			if release != quickRelease {

@@ -58,6 +58,7 @@ type releasedFacts struct {
 	LastAudited    string    // part of an event that storage didn't have yet
 
 	Features *releasedFeatures `json:",omitempty"` // only in the archives of featuresDir
+	Guarded  *releasedGuarded  `json:",omitempty"` // only in those of guardedDir
 }
 
 type releasedTenant struct {

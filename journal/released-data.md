@@ -75,15 +75,16 @@ Each cluster had eight tenants, was backed up to a folder and to a bucket, and w
 
 Nothing was lost or changed.
 
-**The roll.** Ten nodes on stores went from 0.5.0 to the new build and back, one at a time, by stops and then by kills. Then the upgrade was finished, and each worker was stopped and killed once more.
+**The roll.** A cluster with four workers went from 0.5.0 to the new build and back, a node at a time, by stops and then by kills. Then the upgrade was finished, and each worker was stopped and killed once more.
 All the while 0.5.0's Go client, its `paddock-fetch` and `@libsql/client` wrote in 14 ways, directly and through 0.5.0's proxy. They read back each write, and the rows were compared with their record at the end.
 
 | Run | Commits | Longest, with its read | Errors |
 |---|---|---|---|
-| First | 68,150 | 305 ms | 1 |
-| Second | 99,045 | 98 ms | 3 |
+| On stores | 68,150 | 305 ms | 1 |
+| Again | 99,045 | 98 ms | 3 |
+| On SeaweedFS | 92,414 | 424 ms | 1 |
 
-Each error was a `STREAM_EXPIRED` during the kills, and its transaction wasn't applied. The level stayed at 3 until the finish. No roll was tried on a bucket.
+Each error was a `STREAM_EXPIRED` during the kills, and its transaction wasn't applied. The level stayed at 3 until the finish.
 The tests with `-earlier` found that the new `backup restore` [failed at a worker of 0.5.0](bugs/restore-declares-djangos-functions.md), which workers that only pose as that release can't show.
 
 **Testers' scripts for old bugs.** Of 316, 286 passed as they were, or with the header that an irreversible call now needs.
@@ -99,3 +100,13 @@ The tests with `-earlier` found that the new `backup restore` [failed at a worke
 None showed a loss or a wrong answer. The nine that stop early say nothing about what they were written for.
 
 **The packages.** `paddock bench app` passed its audit from the archive and from the unpacked Debian package, and Python committed through each one's library. The image was built, but not run.
+
+## Saving 0.6.0
+
+Saving had stopped working again, since an accepted loss now needs the migrations confirmed. `guarded/` has the fourth level's formats: keys, tags, a hold, rights, authors, weights of stores, their logs of changes, a bucket's lists, and a backup of only what had changed.
+
+- An archive has its master key's URL, so the key is a file beside it, by way of `/proc/self/cwd`. A real Vault would have hidden Paddock's own way of wrapping.
+- We expected the first backup after a start to read only what had changed, on stores as on a bucket. But stores keep that in memory, and their logs serve only their peers. So the test reads those logs from the directories.
+- Archives that were saved with clocks 500 days behind and ahead opened too, so the test shouldn't age.
+
+No archive has an issuer, a key that Vault or AWS wrapped, a record of names that left a list of leases, or a deleted tenant that has only its tags left.
