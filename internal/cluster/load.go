@@ -132,7 +132,7 @@ func (n *Node) askLoads(ctx context.Context, links map[Role][]byte) (map[string]
 			ctxtime.Sleep(ctx, time.Duration(i)*loadGap)
 			asking, cancel := context.WithTimeout(ctx, loadTimeout)
 			defer cancel()
-			if load, err := n.loadOf(asking, m, links[m.Role]); err == nil {
+			if load, err := n.loadOf(asking, m.Name, links[m.Role]); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				loads[m.Name] = load
@@ -143,8 +143,27 @@ func (n *Node) askLoads(ctx context.Context, links map[Role][]byte) (map[string]
 	return loads, ctx.Err()
 }
 
-func (n *Node) loadOf(ctx context.Context, m Member, links []byte) (load Load, _ error) {
-	reply, err := n.peers.Call(ctx, m.Name, peer.Load, links)
+// WorkLoads asks only the given workers, and leaves out those that don't answer within a second.
+func (n *Node) WorkLoads(ctx context.Context, workers []string) map[string]placement.Load {
+	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
+	defer cancel()
+	return parallel.Answers(workers, func(name string) (placement.Load, error) {
+		load, err := n.loadOf(ctx, name, nil)
+		return load.Work(), err
+	})
+}
+
+// Work returns the part of a worker's load that decides where tenants go.
+func (l Load) Work() placement.Load {
+	w := placement.Load{OpenTenants: l.OpenTenants, CommitsPerS: l.CommitsPerS, Drawn: l.Drawn, CPU: l.CPU, Cores: l.Cores, Taken: l.Taken, Queue: l.Queue}
+	for _, hot := range l.Hottest {
+		w.Hottest = append(w.Hottest, hot.CommitsPerS)
+	}
+	return w
+}
+
+func (n *Node) loadOf(ctx context.Context, name string, links []byte) (load Load, _ error) {
+	reply, err := n.peers.Call(ctx, name, peer.Load, links)
 	if err != nil {
 		return load, err
 	}

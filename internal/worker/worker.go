@@ -232,6 +232,7 @@ func (w *worker) startTenants(ctx context.Context) (err error) {
 		Recall: func(ctx context.Context, node string, id loan.ID) (loan.Return, error) {
 			return borrower.Recall(ctx, w.node.Peers(), node, id)
 		},
+		Loads:     w.node.WorkLoads,
 		IdleAfter: w.IdleAfter, CheckpointAfter: w.CheckpointAfter,
 		Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})

@@ -53,8 +53,9 @@ func (h *Homes) Of(tenant string) []string {
 }
 
 // Heirs returns who could take a tenant that must leave its writer: first its standbys, which have its log, and
-// then the others. Each tenant has its own order, so a writer's tenants spread evenly.
-func Heirs(tenant, writer string, standbys []string, fleet []Worker) (heirs []string) {
+// then the others. Each tenant has its own order, so a writer's tenants spread evenly. But of two standbys, one that
+// clearly has more room goes first, such as one whose zone has just restarted. A worker that isn't in loads has none.
+func Heirs(tenant, writer string, standbys []string, fleet []Worker, loads map[string]Load) (heirs []string) {
 	seed, scores := xxhash.Sum64String(tenant+" "+writer), map[string]uint64{}
 	for _, w := range fleet {
 		if w.Name != writer && w.Up && !w.Draining {
@@ -63,7 +64,23 @@ func Heirs(tenant, writer string, standbys []string, fleet []Worker) (heirs []st
 		}
 	}
 	slices.SortFunc(heirs, func(a, b string) int { return cmp.Compare(scores[b], scores[a]) })
+	if len(heirs) > 1 && slices.Contains(standbys, heirs[1]) {
+		first, knowsFirst := loads[heirs[0]]
+		if second, knowsSecond := loads[heirs[1]]; knowsSecond && (!knowsFirst || roomier(second, first)) {
+			heirs[0], heirs[1] = heirs[1], heirs[0]
+		}
+	}
 	return heirs
+}
+
+// roomier says whether a clearly has more room than b. A small difference mustn't count: the busiest
+// tenants leave first, and would all go one way before the loads showed it.
+func roomier(a, b Load) bool {
+	if a.Full() != b.Full() {
+		return b.Full()
+	}
+	scale := a.Cores / b.Cores
+	return tolerance*float64(a.OpenTenants)+minTenants < scale*float64(b.OpenTenants) && a.CommitsPerS < tolerance*scale*b.CommitsPerS+minCommits
 }
 
 // mix is SplitMix64's finaliser: every bit of x affects every bit of the result.

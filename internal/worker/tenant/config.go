@@ -10,6 +10,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/clock"
 	"paddock/internal/base/loan"
+	"paddock/internal/base/placement"
 	"paddock/internal/base/stock"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
@@ -44,6 +45,8 @@ type Config struct {
 
 	// Ask makes one attempt of a request at the given worker.
 	Ask func(ctx context.Context, node string, req *call.Request) (call.Answer, error)
+	// Loads, if set, returns the loads of those of the workers that answer promptly.
+	Loads func(ctx context.Context, workers []string) map[string]placement.Load
 	// Recall asks a standby to return a loan.
 	Recall func(ctx context.Context, node string, id loan.ID) (loan.Return, error)
 

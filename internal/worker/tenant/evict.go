@@ -44,7 +44,7 @@ func (h *Host) Evict(ctx context.Context) (moved int) {
 			pin = pinAsSuspect
 		}
 		moves.Go(func() error {
-			heirs := r.t.heirs()
+			heirs := r.t.heirs(nil)
 			i := slices.IndexFunc(heirs, func(name string) bool { return !h.isSlow(name) })
 			if i < 0 {
 				return nil

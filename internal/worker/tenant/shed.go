@@ -1,9 +1,7 @@
 package tenant
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,14 +10,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"paddock/api"
-	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/placement"
 	"paddock/internal/worker/tenant/lifecycle"
 )
-
-// drainWidth is how many moves a drain runs at once.
-const drainWidth = 32
 
 // The balancer's moves are in no hurry, and shouldn't be felt.
 var shedLimits = pace.Limits{Floor: 0.5, Usual: 2, Ceiling: 2}
@@ -142,42 +136,4 @@ func choose(candidates []ranked, commitsPerS float64, tenants int) (chosen []*te
 		}
 	}
 	return append(chosen, rest[len(rest)-min(len(rest), max(0, tenants-len(chosen))):]...)
-}
-
-// Drain returns once this worker writes no tenant. It hands each to another worker, or puts it to
-// sleep if none will take it. The fleet must already show this worker as draining.
-func (h *Host) Drain(ctx context.Context) error {
-	for {
-		tenants := rankBy(h.all(), (*tenant).commitsPerS)
-		if len(tenants) == 0 {
-			return nil
-		}
-		var leaving errgroup.Group
-		leaving.SetLimit(drainWidth)
-		for _, r := range tenants {
-			if ctx.Err() == nil {
-				leaving.Go(func() error { return r.t.leave(ctx) })
-			}
-		}
-		err := leaving.Wait()
-		if !ctxtime.Sleep(ctx, 10*time.Millisecond) {
-			return fmt.Errorf("%d tenants are still here: %w", len(h.all()), cmp.Or(err, ctx.Err()))
-		}
-	}
-}
-
-// leave tries two heirs, and then sleep.
-func (t *tenant) leave(ctx context.Context) error {
-	heirs := t.heirs()
-	for _, heir := range heirs[:min(len(heirs), 2)] {
-		if _, err := t.move(ctx, heir, max(0, t.pinned.get()-t.host.now()), 0); err == nil || ended(t.tenure) {
-			return nil //nolint:nilerr // if the tenure has ended, the tenant has left
-		}
-	}
-	_, err := t.sleep(ctx, lifecycle.Sleep)
-	return err
-}
-
-func (t *tenant) heirs() []string {
-	return placement.Heirs(t.name, t.host.cfg.Node, t.tenure.Route().Standbys, *t.host.fleet.Load())
 }

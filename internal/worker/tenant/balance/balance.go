@@ -114,11 +114,8 @@ func (c Config) candidates(ctx context.Context) (workers []placement.Load) {
 }
 
 func candidate(m cluster.Member, load cluster.Load) placement.Load {
-	w := placement.Load{Name: m.Name, Domain: m.Domain, OpenTenants: load.OpenTenants, CommitsPerS: load.CommitsPerS, Drawn: load.Drawn}
-	w.CPU, w.Cores, w.Taken, w.Queue = load.CPU, load.Cores, load.Taken, load.Queue
-	for _, hot := range load.Hottest {
-		w.Hottest = append(w.Hottest, hot.CommitsPerS)
-	}
+	w := load.Work()
+	w.Name, w.Domain = m.Name, m.Domain
 	return w
 }
 
