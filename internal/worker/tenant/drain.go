@@ -12,12 +12,16 @@ import (
 
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/placement"
+	"paddock/internal/worker/replication"
 	"paddock/internal/worker/tenant/lifecycle"
 )
 
 const (
 	// drainWidth is how many moves a drain runs at once.
 	drainWidth = 32
+	// drainWithin is the longest time over which it spreads them, of the 25 s that a stop has. At full
+	// speed they would take the cores that this worker's and the heirs' clients need.
+	drainWithin = 15 * time.Second
 	// heirsPoll is how often it asks the heirs for their loads, which other workers' drains add to as well.
 	heirsPoll = time.Second
 )
@@ -38,16 +42,22 @@ func (h *Host) Drain(ctx context.Context) error {
 		}
 		var leaving errgroup.Group
 		leaving.SetLimit(drainWidth)
-		for _, r := range tenants {
-			if ctx.Err() == nil {
-				leaving.Go(func() error { return r.t.leave(ctx, *loads.Load()) })
-			}
+		for r := range spaced(ctx, tenants, h.drainTime) {
+			leaving.Go(func() error { return r.t.leave(ctx, *loads.Load()) })
 		}
 		err := leaving.Wait()
 		if !ctxtime.Sleep(ctx, 10*time.Millisecond) {
 			return fmt.Errorf("%d tenants are still here: %w", len(h.all()), cmp.Or(err, ctx.Err()))
 		}
 	}
+}
+
+// drainTime is 0 once no worker takes tenants, since there is then nobody's service to spare.
+func (h *Host) drainTime() time.Duration {
+	if !slices.ContainsFunc(*h.fleet.Load(), func(w replication.Worker) bool { return w.Up && !w.Draining }) {
+		return 0
+	}
+	return min(drainWithin, h.evictTime())
 }
 
 // watchHeirs returns the loads of the tenants' standbys, and keeps them fresh until ctx ends.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"paddock/internal/base/placement"
 	"paddock/internal/worker/replication"
@@ -34,4 +36,32 @@ func TestDrainPrefersTheStandbyWithRoomUnlessThatIsSlow(t *testing.T) {
 			}
 		})
 	}
+}
+
+// hostAmong returns a host named self that has nothing but its knowledge of the fleet.
+func hostAmong(workers ...replication.Worker) *Host {
+	h := &Host{cfg: Config{Node: "self"}}
+	h.fleet.Store(&workers)
+	return h
+}
+
+func TestADrainSpreadsItsMovesWhileAnyWorkerTakesTenants(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		for _, c := range []struct {
+			count        int
+			crawls, heir bool
+			planned      time.Duration
+		}{{50, false, true, 50 * evictGap}, {5000, false, true, drainWithin}, {5000, true, true, crawlWithin}, {5000, false, false, 0}} {
+			h := hostAmong(replication.Worker{Name: "self", Up: true, Draining: true, Crawls: c.crawls},
+				replication.Worker{Name: "down"}, replication.Worker{Name: "other", Up: true, Draining: !c.heir})
+			start, moved := time.Now(), 0
+			for range spaced(t.Context(), make([]ranked, c.count), h.drainTime) {
+				moved++
+			}
+			if took := time.Since(start); moved != c.count || took != c.planned {
+				t.Errorf("%+v: %d moves began in %v", c, moved, took)
+			}
+		}
+	})
 }

@@ -36,7 +36,7 @@ func (h *Host) Evict(ctx context.Context) (moved int) {
 	for _, r := range tenants {
 		commitsPerS += r.score
 	}
-	for r := range spaced(ctx, slices.DeleteFunc(tenants, func(r ranked) bool { return r.t.pinned.get() > h.now()+pinByHand }), h.crawls) {
+	for r := range spaced(ctx, slices.DeleteFunc(tenants, func(r ranked) bool { return r.t.pinned.get() > h.now()+pinByHand }), h.evictTime) {
 		// A tenant that makes most of the commits may be the cause, in some way that the vitals miss.
 		// If the next worker turns slow too, the tenant stays there, and its neighbours leave.
 		var pin time.Duration
@@ -64,15 +64,11 @@ func (h *Host) Evict(ctx context.Context) (moved int) {
 
 // spaced yields each tenant when its move is due, until ctx ends. Each time counts from the one before, since a slow
 // machine wakes late from every sleep.
-func spaced(ctx context.Context, tenants []ranked, crawls func() bool) iter.Seq[ranked] {
+func spaced(ctx context.Context, tenants []ranked, within func() time.Duration) iter.Seq[ranked] {
 	return func(yield func(ranked) bool) {
 		due := time.Now()
 		for _, r := range tenants {
-			within := evictWithin
-			if crawls() {
-				within = crawlWithin
-			}
-			due = due.Add(min(evictGap, within/time.Duration(len(tenants))))
+			due = due.Add(min(evictGap, within()/time.Duration(len(tenants))))
 			if ctxtime.Sleep(ctx, time.Until(due)); ctx.Err() != nil || !yield(r) {
 				return
 			}
@@ -84,6 +80,10 @@ func (h *Host) isSlow(worker string) bool {
 	return slices.ContainsFunc(*h.fleet.Load(), func(w replication.Worker) bool { return w.Slow && w.Name == worker })
 }
 
-func (h *Host) crawls() bool {
-	return slices.ContainsFunc(*h.fleet.Load(), func(w replication.Worker) bool { return w.Crawls && w.Name == h.cfg.Node })
+// evictTime is the longest time over which an eviction spreads its moves.
+func (h *Host) evictTime() time.Duration {
+	if slices.ContainsFunc(*h.fleet.Load(), func(w replication.Worker) bool { return w.Crawls && w.Name == h.cfg.Node }) {
+		return crawlWithin
+	}
+	return evictWithin
 }

@@ -76,7 +76,7 @@ func TestEvictionsMakeUpForTheTimeThatTheMachineStoodStill(t *testing.T) {
 		}{{1, true, evictGap}, {60, true, 60 * evictGap}, {3000, true, crawlWithin}, {3000, false, 3000 * evictGap}, {12_000, false, evictWithin}} {
 			count, planned := c.count, c.planned
 			start, woke, moved := time.Now(), time.Now(), 0
-			for range spaced(t.Context(), make([]ranked, count), func() bool { return c.crawls }) {
+			for range spaced(t.Context(), make([]ranked, count), hostAmong(replication.Worker{Name: "self", Crawls: c.crawls}).evictTime) {
 				if moved++; time.Since(woke) >= runs {
 					time.Sleep(stands)
 					woke = time.Now()
