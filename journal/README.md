@@ -29,6 +29,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [What a call to storage promises](storage-options.md) | Typed options relax it, and no context does |
 | [Founding](founding.md) | `paddock init` draws a cluster's id once, and no node founds anything |
 | [Upgrades](upgrades.md) | One level governs formats, messages and SQL, and travels ahead of whatever is written at it |
+| [Restarting zones of a busy fleet](zone-restarts.md) | A stopping worker prefers the standby with room, and spreads its moves over 15 s |
 | [Serving nothing below level 3](offline-upgrade.md) | A node refuses an earlier directory, and one command on each host raises it once no earlier node answers |
 | [Two signals](alarms.md) | "Redundant" is judged from each lease's members being intact |
 | [Full disks](full-disks.md) | Everything but the log asks what is really free, and a full worker drains only if another has room |
