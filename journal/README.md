@@ -178,6 +178,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [How benchmarks measure](benchmark-method.md) | Every posting is numbered and audited, in turn with PostgreSQL |
 | [The application's traffic](app-baseline.md) | Release 0.3.0 takes twice PostgreSQL's CPU, and five times the roofline |
 | [CPU for a commit](speed.md) | No single peak: many small gains |
+| [The figures of 0.6.0](figures-0.6.0.md) | Transactions wait half as long as in 0.5.0, for 29% more CPU and lower peaks |
 | [The figures of 0.4.0](release-figures.md) | 1.4 times 0.3.0's peak on the mix, with 1.13 times PostgreSQL's CPU. Long runs have bad minutes |
 | [Past runs](past-runs.md) | Every run behind the manual's figures, for releases 0.1.0 to 0.3.0 |
 | [Release notes](release-notes.md) | Every release's fixes, and how to look for their bugs' damage |
