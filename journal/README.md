@@ -202,7 +202,8 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [The grown fleet](grown-fleet.md) | What an application's traffic meets on many real machines |
 | [Outside services](outside-services.md) | Keys, certificates and name servers each broke an assumption, and hedges cut a wake's tail on S3 |
 | [Where the time goes](where-the-time-goes.md) | Trips and queues, and not SQL. The write turn is the commits' tail, and gives way before the cores do |
-| [The gains on separate machines](gains-on-separate-machines.md) | Cures that pay on one quiet machine made a noisy fleet worse, and a full worker still isn't relieved |
+| [The gains on separate machines](gains-on-separate-machines.md) | Cures that pay on one quiet machine made a noisy fleet worse, and a full worker wasn't relieved |
+| [Release 0.6.0 on separate machines](release-at-size.md) | A loss of power loses nothing, and a calm fleet beats 0.5.0's, but evictions spend the room that a zone's loss needs |
 | [A shared sweep of migrations](shared-sweep.md) | It goes as fast as the fleet can close tenants |
 | [The product's size, and its words](size.md) | The lines are features and not repetition, so 124,000 would cost two large ones |
 | [The simulation](simulation.md) | The deciding code runs from a seed |

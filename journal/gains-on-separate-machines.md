@@ -87,3 +87,4 @@ But the machine was only 11% idle, since the kernel's work for the tunnels isn't
 
 So the balancer should go by the queue itself, or by the machine's idle time, and not by a sum of causes. And a request costs a quarter more CPU than in 7a2a2621, so a worker is full that much sooner.
 All of the target wasn't run, since a tenth doesn't yet go well on the machines that we can borrow.
+The balancer now goes by the queue, and [the next run](release-at-size.md#calm) was better than 7a2a2621's.

@@ -16,7 +16,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [backups](#backups) | 48 | 34 | 4 | 23 | 14 | 10 | 0 |
 | [replication](#replication) | 17 | 3 | 1 | 21 | 3 | 5 | 2 |
 | [storage](#storage) | 26 | 6 | 9 | 40 | 5 | 12 | 3 |
-| [cluster](#cluster) | 6 | 4 | 0 | 32 | 1 | 4 | 1 |
+| [cluster](#cluster) | 6 | 4 | 0 | 33 | 1 | 4 | 2 |
 | [access](#access) | 1 | 3 | 38 | 6 | 4 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 34 | 11 | 7 | 2 |
 | [clients](#clients) | 46 | 32 | 2 | 27 | 35 | 16 | 24 |
@@ -834,6 +834,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [After your own etcd is restored from a backup, running nodes see no change of membership](restored-etcd-freezes-membership.md) |
 | outage | [One worker that returned after a recovery stopped every worker](returning-worker-stops-whole-cluster.md) |
 | outage | [A silent zone costs a very busy fleet waits of about 5 s, and refusals](silent-zone-overloads-survivors.md) |
+| outage, **open** | [On starved machines, a zone's loss or restart overloads the rest](starved-fleet-refuses-after-losing-a-zone.md) |
 | outage | [A cluster of three zones kept all of a tenant's copies in one](three-zones-kept-all-copies-in-one.md) |
 | outage | [A replaced host ended a replacement that it couldn't reach](unheard-replacement-is-ousted.md) |
 | outage | [A worker didn't start if the first copy of its label couldn't be read](unreadable-label-stops-worker.md) |
