@@ -90,6 +90,10 @@ Each zone stopped as soon as `node can-stop` allowed it, at 6,000 commits a seco
 | With paced handovers: the first two zones | 25 | 2.8 | 3.8 | 63 |
 | The third zone, whose heirs included a very starved worker | 42,400 | 11 | 17 | 53 |
 
+### An upgrade as the manual advises
+
+**The question,** written before the run: does a roll from 0.5.0 go well if each zone's workers start together, slow ones are drained, and the fleet is even before each stop? On one machine, no worker is back long before the others.
+
 ## The next bottleneck
 
 It is what a worker does when it suddenly gets half as many tenants again: it opens them cold, compiles their statements and repairs all its leases, on cores that already serve more requests.
