@@ -60,4 +60,3 @@ Two runs of `paddock verify` failed at a load of 100 to 300 on 20 cores.
 - A busy restored tenant's old files [may outlast the retention](../bugs/sweep-misses-late-files-of-long-restore.md) for as long as its first writer's lease lasts. That was only read.
 - `TestSlotsMoveUnderLoadWhileStoresFail` failed once under the race detector at a load of 100, when an upload ran out of time with "earlier uploads are slow". It has [since become cheaper](../store-weights.md#searching-slots).
 - With storage out, `migrate status` twice took 10.002 s to fail, in `paddock verify --seed 179730587` at a load of 110. It may wait for storage twice.
-- `TestRegroupingEndsWithStandbysThatSurviveAnyZone` fails with `-rapid.seed=2984923223494229948`: a writer that wants one standby is still swapping it after nine rounds. That wasn't traced, or tried on real processes.

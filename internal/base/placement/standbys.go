@@ -38,7 +38,9 @@ func (w Writer) Standbys(tenant string, holders []Candidate) (picked []Candidate
 			break
 		}
 		// One that has too many gives way within its zone, if it can. Otherwise the next zone would inherit most tenants.
-		if beside := slices.DeleteFunc(slices.Clone(best), func(c Candidate) bool { return !Paired(w.Domain, best[0].Domain, c.Domain) }); len(beside) > 2 {
+		// The last is compared with all zones, as in [Writer.Regroup], or a swap could choose the one that it was to relieve.
+		beside := slices.DeleteFunc(slices.Clone(best), func(c Candidate) bool { return !Paired(w.Domain, best[0].Domain, c.Domain) })
+		if len(beside) > 2 && len(picked) < w.Want-1 {
 			best = beside
 		}
 		i := slices.IndexFunc(best, func(c Candidate) bool { return has(holders, c) || surplus(c, best) <= 0 })

@@ -179,3 +179,23 @@ func TestDrainingWorkersOfTheWritersZoneDoNotLiftItsBound(t *testing.T) {
 		t.Errorf("while the other two zones are down, the buddies are %v", got)
 	}
 }
+
+// The standby has too many beside all who could take its place, but not beside those of its own zone.
+func TestASwapDoesNotChooseTheStandbyThatItRelieves(t *testing.T) {
+	t.Parallel()
+	buddies := candidates("a/1 a/2 a/3 c/1 d/1")
+	buddies[0].Standing, buddies[2].Standing = 400, 700
+	for _, standbys := range [][]Candidate{{buddies[0]}, {buddies[4], buddies[0]}} {
+		w := Writer{Domain: "b/1", Want: len(standbys), Buddies: buddies}
+		keep, gain := w.Regroup(standbys)
+		if gain == NoGain || has(keep, buddies[0]) {
+			t.Fatalf("a swap keeps %v of %v", namesOf(keep), namesOf(standbys))
+		}
+		for tenant := range 100 {
+			next := w.Standbys(fmt.Sprint(tenant), keep)
+			if _, gain := w.Regroup(next); gain != NoGain {
+				t.Fatalf("tenant %d goes from %v to %v, and swaps again", tenant, namesOf(standbys), namesOf(next))
+			}
+		}
+	}
+}
