@@ -88,6 +88,22 @@ The packages' new tests passed five runs each under `-race`, but for three that 
   That race remains. The test now restores six tenants, of which one must go unheld, and allows a hold only if the restore undid the migration.
 - With random seeds, `model_test.go` failed when a refusal closed a stream with a temporary table. It was meant to allow that, but had misspelled the error.
 
+## From 9fadf88c to c4b8de84
+
+A third reviewer (a model) read every change to an existing test, and made none of them. Nobody else has checked its two repairs.
+
+| Change | Verdict |
+|---|---|
+| `TestATenantThatWasOnItsWayWhenItsGroupWasEncryptedIsConvertedAtOnce` | It is stricter. It keeps both checks, and also reads the status before the tenant has a head |
+| Stolen time, in `cluster/load_test.go` | It was weaker, and is restored. The average had lost its upper bound |
+| Stolen time, in `balance_test.go` | It follows a new rule. A worker now sheds for its queue, and no longer for stolen time alone, so that check has gone. A robbed worker must still be given nothing, and the order must come a round sooner |
+| `TestOnlyWholeSettingsProveALevel` | It was weaker, and is restored. Settings with quoted strings rightly prove no level now, but it had stopped reading them. They must be written back alike at the oldest level |
+| `e2e/released_features_test.go` | It is as strict for the data of every earlier release. Only that of 0.6.0, which guessed nothing, skips the question |
+| `store/tidy_test.go` | It has the same checks, at level 3. `TestAStoreThatMissesASlotsWholeAbsenceErasesWhatWasDeletedMeanwhile` shows that marks go at level 4 too |
+| `convert/namesakes_test.go` | It is stricter, by two restores from a backup |
+| `e2e/manual_sessions_test.go` | A lone "…" now matches any lines. Only the page on deployment has one, and it had no such test before |
+| `tenant/evict_test.go`, the dashboard's and the others | They have moved, follow new signatures, or check more |
+
 ## Do the tests fail without their fixes?
 
 A developer (a model) undid these fixes together in a copy of 780c0658, or switched off the line that decides. The test of each failed.

@@ -40,7 +40,7 @@ func TestTwoBadSecondsCountLittle(t *testing.T) {
 	var meter loadMeter
 	for second := 1; second <= 16; second++ {
 		meter.endWindow(4, time.Second)
-		if taken, queue := meter.crowding(); (queue > 0) != (second > 2) || second <= 2 && taken > 1.5 || second == 16 && taken < 3.8 {
+		if taken, queue := meter.crowding(); (queue > 0) != (second > 2) || second <= 2 && taken > 1.5 || second == 16 && taken < 3.8 || taken > 4 {
 			t.Errorf("after %d s, %v cores are taken, and the queue is %v", second, taken, queue)
 		}
 	}

@@ -18,6 +18,10 @@ func TestOnlyWholeSettingsProveALevel(t *testing.T) {
 			t.Fatalf("a hash that begins with %04x has raised the cluster's level", start)
 		}
 	}
+	quoting := Settings{Limits: api.Limits{QuotedStrings: true}}.Encode()
+	if s, err := Read(quoting); err != nil || level.Has(level.Fourth) || !s.Limits.QuotedStrings || !slices.Equal(s.Encode(), quoting) {
+		t.Errorf("settings that prove no level must be written back alike at any: %+v, %v", s, err)
+	}
 	if _, err := Read(Settings{Revoked: call.Revoked("").With("ann", 1)}.Encode()); err != nil || !level.Has(level.Fourth) {
 		t.Errorf("settings of the fourth level didn't prove it (%v)", err)
 	}
