@@ -14,7 +14,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [imports](#imports) | 8 | 16 | 0 | 1 | 7 | 1 | 0 |
 | [tenants](#tenants) | 16 | 20 | 15 | 0 | 6 | 7 | 1 |
 | [backups](#backups) | 48 | 34 | 4 | 23 | 14 | 10 | 0 |
-| [replication](#replication) | 17 | 3 | 1 | 21 | 3 | 5 | 2 |
+| [replication](#replication) | 17 | 3 | 1 | 21 | 3 | 6 | 2 |
 | [storage](#storage) | 26 | 6 | 9 | 40 | 5 | 12 | 3 |
 | [cluster](#cluster) | 6 | 4 | 0 | 33 | 1 | 4 | 2 |
 | [access](#access) | 1 | 3 | 38 | 6 | 4 | 7 | 1 |
@@ -687,6 +687,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [On three disks, a late standby held reads too long, and cost tenants their mark after it was back](late-standby-holds-reads-too-long.md) |
 | minor | [Each move restarts the checkpoint timer, so a commit may never reach storage](moves-postpone-checkpoint.md) |
 | minor | [With 24,000 open tenants, `redundant` takes over 30 s to return](redundancy-returns-late-with-many-tenants.md) |
+| minor | [A writer swapped a standby for itself, again and again](swap-chooses-the-same-standby.md) |
 | minor | [After a swap of standbys, the status could say "not redundant" though nothing had failed](swap-counts-as-repair.md) |
 
 ## storage
