@@ -53,10 +53,13 @@ and two workers still wrote 2,613 and 3,022 when their time ended. The hash woul
 
 On one machine, six workers had a core each, in three zones, with 6,000 tenants and 1,100 commits a second from `paddock bench fleet app --busiest 0.01`. The load lasted for about the first two zones' stops. A share is 1,000 tenants.
 
-| In each run | Most tenants on a worker | Commits' p99, s | Longest wait, s | Failed | Core-seconds stolen |
+| In each run | Most tenants on a worker | p99 of commits and transactions, s | Longest wait, s | Failed | Core-seconds stolen |
 |---|---|---|---|---|---|
-| Before | 2,142, 2,102, 2,174 | 4.7, 1.3, 2.5 | 7.4, 2.4, 4.6 | 10, 0, 0 | 21, 7, 5 |
+| Before | 2,142, 2,102, 2,174, 2,148 | 4.7, 1.3, 2.5, 1.4 | 7.4, 2.4, 4.6, 3.1 | 10, 0, 0, 0 | 21, 7, 5, 9 |
 | Only the choice of heirs | 1,696, 1,715, 1,649 | 0.8, 1.5, 4.4 | 2.3, 5.0, 9.3 | 0, 1, 1 | 6, 5, 15 |
+| **Both changes** | 1,662, 1,674, 1,624 | 0.7, 1.1, 0.3 | 2.4, 3.8, 1.0 | 0, 0, 0 | 11, 16, 13 |
+
+The last row ran later, on new data, with only the fourth run of the first row between its runs. The first run of the second row was 8 s shorter. Once the load had ended, a stop took 15 s, where it had taken 3 to 4.
 
 We had expected the choice of heirs to be enough. It evened the counts and not the waits, since half as many workers then took the moves at full speed. That led to the spreading, which wasn't measured alone.
 
