@@ -94,6 +94,9 @@ Each zone stopped as soon as `node can-stop` allowed it, at 6,000 commits a seco
 
 **The question,** written before the run: does a roll from 0.5.0 go well if each zone's workers start together, slow ones are drained, and the fleet is even before each stop? On one machine, no worker is back long before the others.
 
+**It goes far better, though not well.** In one run to 49021a26, on another set of such machines with 3 to 22% stolen, 9,509 of 16.9 million requests failed, which is 0.06% against 12%. The longest read took 6.4 s and the longest transaction 10 s. With the waits for an even fleet it took five minutes, and the books were right.
+The three stops themselves cost 9, 0 and 29 failures. About 6,300 came around the time when a third worker turned slow, and was drained. Another 3,005 came just after `upgrade finish`, when six workers had nearly all the tenants. The same worker was the slowest both times, and we didn't trace either.
+
 ## The next bottleneck
 
 It is what a worker does when it suddenly gets half as many tenants again: it opens them cold, compiles their statements and repairs all its leases, on cores that already serve more requests.

@@ -36,7 +36,7 @@ We had guessed that a stop gives up while it is making progress. In the first ro
 | A full heir refuses offers | Not built. After two refusals a drain puts the tenant to sleep, and waking costs more than the move |
 | A worker says that it is crowded at twice its share of standbys | Not built. It would end cause 3, and 0.5.0 heeds that word. But tenants would go without a third copy for longer, which needs the simulation first |
 
-The manual therefore advises to start a zone's workers together, and to wait for an even fleet before stopping a zone of 0.5.0. Neither was measured.
+The manual therefore advises to start a zone's workers together, and to wait for an even fleet before stopping a zone of 0.5.0. [One roll that followed that advice](release-at-size.md#an-upgrade-as-the-manual-advises) failed 0.06% of its requests.
 
 ## Measured
 
