@@ -1,6 +1,6 @@
 # The figures of release 0.6.0
 
-These are the runs behind [the manual's figures](../docs/performance.md). **At 1,700 commits a second, 0.6.0's commits and transactions have half the p99 of 0.5.0's (7a2a2621), for 29% more CPU.** The goals for CPU and for waits are all missed through proxies.
+These are the runs behind [the manual's figures](../docs/performance.md). **At 1,700 commits a second, 0.6.0's commits and transactions have half the p99 of 0.5.0's (7a2a2621), for 29% more CPU.** The goals for CPU and for waits are all missed through proxies, and so is the one for long runs.
 
 Some things got worse than in 0.5.0:
 
@@ -88,3 +88,65 @@ paddock bench app --seed 60417 --dir /var/tmp --writer-cores N --tenants 500 --l
 | 7a2a2621, on 4 cores | 3,251 / 3,189 / 3,572 | 170 / 172 / 155 |
 | d2a8e21e, on 8 | 5,403 / 5,806 / 6,225 | 206 / 194 / 181 |
 | On 16 | 9,327 / 9,806 / 9,910 | 189 / 181 / 180 |
+
+## A long run
+
+This section and the rest are of c4b8de84, which differs only in how a stopping worker hands its tenants over. They ran on another idle machine of that kind, and no earlier build ran beside them.
+We wanted 20 minutes, but that machine allowed 15 for a run with its set-up. The host took 8 core-seconds in all.
+
+```sh
+paddock bench app --seed 60417 --dir /var/tmp --cores 8 --zones 1ms --tenants 800 --large-mb 3 --warmup 20s --duration 810s mix@1750
+```
+
+A request took 275 µs of CPU. None failed, the longest wait was 149 ms, and the books were correct.
+
+| | p50 | p99 | p99 of the median 10 s | Of the worst | Times the median's |
+|---|---|---|---|---|---|
+| Reads | 2.0 | 4.54 | 4.35 | 6.98 | 1.6 |
+| One-request commits | 3.3 | 8.83 | 8.45 | 35.8 | 4.2: missed |
+| ORM transactions | 10.1 | 19.7 | 18.2 | 48.6 | 2.7: missed |
+
+We blamed the host for [the last such miss](stalls.md#waves-of-checkpoints), and can't this time. We didn't record when the worst 10 s came. Reads suffered least, which suggests the disk or a tenant's write turn.
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 | 13 | 14 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| The three workers' resident MB | 2,480 | 2,691 | 2,958 | 3,080 | 2,960 | 3,167 | 3,254 | 3,239 | 3,263 | 3,515 | 3,490 | 3,485 | 3,533 | 3,677 |
+
+The stores' anonymous memory stayed between 162 and 251 MB, and the proxies' between 373 and 384 after the first minute. The run added 1.4 million commits to the tenants, so the workers' growth may be caches that haven't reached [their ceilings](levelling-off.md). This run can't tell that from a leak.
+
+## An upgrade
+
+Each roll goes half-way from 7a2a2621, back, all the way and through `upgrade finish`, by zone. No request failed, and all books were correct.
+
+```sh
+paddock bench app --seed 60417 --dir /var/tmp --workers 6 --binary OLD --upgrade-to NEW --tenants 600 --large-mb 20 --warmup 3s --duration 5s mix@300
+```
+
+| The longest wait | p99 of reads | Of one-request commits | Of ORM transactions | Seconds from the load's start to `finish` |
+|---|---|---|---|---|
+| 113 / 58 / 74 | 9.3 / 6.5 / 6.3 | 23 / 10 / 9.0 | 46 / 24 / 24 | 14 / 26 / 35 |
+
+## Wakes
+
+| `paddock bench wakes --cores 8 --tenants 3000 --idle-after 9s --dir /var/tmp` | | Goal |
+|---|---|---|
+| First answers' p50 | 36 / 30 / 32 | |
+| Their p99 | 112 / 61 / 75 | 100: missed once |
+| Others' p99 in the calm | 3.2 / 3.4 / 3.5 | |
+| While tenants wake | 21 / 17 / 18 | Twice the calm: missed |
+| Until the last is asleep again | 7.6 / 5.4 / 4.8 | The same: missed once |
+| CPU to wake, migrate, commit and sleep | 8,339 / 7,912 / 7,550 | |
+
+They woke at 498 a second, and no request failed. [0.4.0's first answers](wakes.md#at-the-release) had a p99 of 52 and 39 ms on another idle machine, so this may be a step back.
+
+## A lost region
+
+This is one run of `go test -tags faults,long ./trials -v -run RegionIsLost -region-tenants 20000`, with a bucket 60 ms away and 40 busy tenants.
+
+| | Seconds |
+|---|---|
+| The commits that may be lost, at most the last | 0.38 |
+| From the command's start to the first answer | 1.9 |
+| A tenant's first request, if it was idle: the median and the longest | 0.23 and 0.29 |
+| The same if it was busy | 0.24 and 0.82 |
+| Until all is copied, though a worker and the command were killed meanwhile | 12.8 |
