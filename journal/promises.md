@@ -276,3 +276,48 @@ One of those runs also had a `VACUUM` that got 503 after 12.4 s, while every wor
 
 **The first run on separate machines filled every store's disk.** Two clusters shared 7.8 GB, and the verifier's deleted copies are kept for the retention. The disks were full at 571 s, and every failure came after that.
 Eleven tenants couldn't be put to sleep, so their books went unjudged. I read one of them through its writer, and it had all 407 writes that had been acknowledged in one request. The last run has the same seeds and faults, but the cluster with backups has smaller tables and the default time between checkpoints.
+
+## The check of 0.6.0
+
+An independent tester (a model), who wrote none of it, checked `a929a24c` on one machine. It found no lost commit and no wrong answer.
+One more run of the verifier was on `e1edbe40`, whose code differs by one condition in the choice of standbys.
+
+### A second recorder
+
+A scratch recorder and checker in Python shared no code with the verifier. Six workers, three stores and three coordinators ran in three zones, each in a network namespace of its own. Half of the 200 tenants were encrypted, and a few got most of the traffic.
+Its 63 clients sent double-entry postings, each with a token of limited rights, and most read after each write. They sent batches with and without keys, and interactive transactions, both through a proxy and directly. Three of them used the SQLite library.
+
+Two runs of three minutes had 36 faults. Workers and whole zones were killed, stopped, paused or cut off, for up to 20 s. A stopping worker was cut off, or saw another killed, and a store, the proxy and all nodes at once were killed too.
+The record has 433,820 requests and 131,297 postings, and 5,436 transactions were lent. The books were read after one more kill of every node. The checker noticed a loss, a duplicate and a stale read that were planted in each record.
+
+| Promise | Verdict |
+|---|---|
+| No acknowledged commit is lost, and none applies twice | Kept, with 2,023 keyed batches resent after a failure |
+| A repeated key gets its first answer | Kept, in 4,682 late resends |
+| A transaction applies whole or not at all, and a refused one never | Kept, in the library too |
+| Each tenant has one history, and no read is stale or shows a commit that disappears | Kept. `Paddock-Txid` agreed with it |
+| A superseded writer makes nothing visible | Kept, also when clients could still reach it |
+| A token reaches only its tenant and its tables | Kept, in 4,896 tries |
+| A tag holds a commit of its time, and never changes | Kept, for 35 tags that were begun just before a fault. Another 13 commands failed, and those tags weren't judged |
+| An encrypted tenant's rows reach no disk in the clear | A search of the nodes' files found the plain tenants' marks in about 30, and the encrypted tenants' in none |
+| A request is answered within 10 s, and the cluster becomes redundant by itself | Kept. The longest answer through an unharmed worker or the proxy took 8.5 s. No batch, and no read of the present, failed through a running proxy |
+
+### The verifier
+
+| Run | Seed | Requests | Result |
+|---|---|---|---|
+| The defaults | 942598514 | 71,888 | Passed |
+| `terminate`, `drain` and the three stops, with 300 tenants in three zones, for 180 s | 71471313 | 378,304 | Passed |
+| On SeaweedFS, for 120 s | 157047793 | 152,686 | Passed |
+| `--zones --workers 6 --proxy --kms --backups --drain-groups`, for 180 s | 114299712 | 393,528 | **Failed,** by a false alarm |
+| The same on `e1edbe40`, for 120 s | 79417628 | 257,101 | Passed |
+| The defaults, with a seed that had shown a long outage | 625042696 | 86,792 | Passed |
+
+**The false alarm** named "half a transaction never commits", for one answer. During `empty-storage`, a worker couldn't judge a token, and so refused a statement of 78 KB without reading it. The proxy had given that a key, so the answer was `OUTCOME_UNKNOWN` inside a 200,
+as [the protocol](../docs/internals/client-protocol.md#transactions) says. The checker permits only `STREAM_EXPIRED` there. The `COMMIT` then failed, nothing applied, and the run kept every other promise.
+I first blamed the statement's filler, which is only a number. Its note is what was large. With no fault, a wrong token gets the same answer for a keyed statement of 20 KB, and `STREAM_EXPIRED` for a small one. The checker is unchanged, and [this is a lead](leads/sql.md#seen).
+
+**An outage of 22 s** with seed 625042696 is allowed. One worker stayed dead for 20 s while another came back on an old disk, and five tenants waited until the first returned. That is two faults, and [the first case in which availability ends](../docs/internals/promises.md#where-availability-ends).
+The report's `longest_outage` also counts a quiet tenant's wait for its next client. The run of stops gave 66 s for a tenant that got one 503, and no other write for that long.
+
+**Not checked:** real losses of power, since a killed process keeps its page cache; delay between zones in the second recorder; a fleet of two releases; shredding, rotation, legal holds, a key service that fails, and restoring a cluster; and stock clients other than Python's `sqlite3` on the library.
