@@ -110,3 +110,5 @@ Saving had stopped working again, since an accepted loss now needs the migration
 - Archives that were saved with clocks 500 days behind and ahead opened too, so the test shouldn't age.
 
 No archive has an issuer, a key that Vault or AWS wrapped, a record of names that left a list of leases, or a deleted tenant that has only its tags left.
+
+In a fresh clone of a929a24c, the README's first command and its demonstration worked. Its tests passed in 21 minutes on two cores of a busy machine, which includes compiling them, and without the programs that only CI installs.
