@@ -172,9 +172,9 @@ With 256 callers flat out on one tenant it was 3.0 s, and four restarts failed 2
 
 ## The base
 
-Base: 7a2a26214e71d073b1844305104ce56bd3b8b451
+Base: 90a48ba4d430123e0b67e1c01ecbd358c605dde0
 
-That commit is release 0.5.0, whose newest level is 3. Every later one must roll from it, and back, until the next release. The rolls above began at b26b9e85, which ran only at level 1, and went to a posed level.
+That commit is release 0.6.0, whose newest level is 4. Every later one must roll from it, and back, until the next release. The rolls above began at b26b9e85, which ran only at level 1, and went to a posed level.
 
 ### What level 2 changes
 
