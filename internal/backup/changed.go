@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"paddock/api"
-	"paddock/internal/base/level"
 	"paddock/internal/base/parallel"
 	"paddock/internal/storage"
 	"paddock/internal/worker/tenant/deleted"
@@ -52,9 +51,6 @@ type scope struct {
 
 // chooseScope comes before the run reads any head, since it also takes the cursor for the next.
 func chooseScope(ctx context.Context, cluster *Cluster, place Place, base, progress *Snapshot, now time.Time, log *slog.Logger) (s scope, err error) {
-	if !level.Has(level.Fourth) {
-		return s, nil
-	}
 	var last fullPass
 	if err := load(ctx, place, fullPassKey, &last); err != nil && !ruined(err) {
 		return s, err

@@ -14,7 +14,6 @@ import (
 	"paddock/api"
 	"paddock/internal/base/crypt"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/base/parallel"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
@@ -29,9 +28,6 @@ import (
 // copyKept gives a snapshot the deleted tenants that the cluster keeps for their tags or for a legal hold. Their rows go
 // by the names of their records. It builds on the snapshot's present index of them.
 func (c *copier) copyKept(ctx context.Context, s *Snapshot, of scope) error {
-	if !level.Has(level.Fourth) {
-		return nil
-	}
 	base := slices.DeleteFunc(slices.Clone(s.Kept), func(p part) bool { return c.lost(p.key()) })
 	listing, err := c.keptNames(ctx, of, base)
 	if err != nil {

@@ -18,7 +18,6 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/ctxtime"
-	"paddock/internal/base/level"
 	"paddock/internal/base/parallel"
 	"paddock/internal/cluster"
 	"paddock/internal/storage/s3"
@@ -61,9 +60,6 @@ func RememberKeys(ctx context.Context, c *Cluster, keyed Place) (Place, error) {
 // claimKeyPlace marks a place's [keyPlace] as the cluster's, unless it is unfit or another's.
 func claimKeyPlace(ctx context.Context, c *Cluster, place Place) error {
 	source, err := c.describe(ctx, "cluster")
-	if err == nil {
-		err = level.Need(level.Fourth.Stamp(), "--keys")
-	}
 	if err != nil {
 		return err
 	}
@@ -129,9 +125,6 @@ func (c keyCopier) copyOne(ctx context.Context, name string) error {
 // catchUp brings the place up to the cluster's changes, and returns its note for the cluster. Unless it is given
 // the note of an earlier call, it compares all keys. The note has no place if the backup has none for keys.
 func (c keyCopier) catchUp(ctx context.Context, last api.KeyBackup) (api.KeyBackup, error) {
-	if !level.Has(level.Fourth) {
-		return last, nil
-	}
 	changes, err := get[cluster.KeyNews](ctx, c.cluster, "key-changes")
 	if err != nil {
 		return last, err

@@ -19,7 +19,6 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/base/wire"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages"
@@ -34,12 +33,7 @@ const (
 )
 
 // formatNow returns that of a snapshot or a tip. It is asked after the cluster record has been read.
-func formatNow() int {
-	if level.Has(level.Fourth) {
-		return keptFormat
-	}
-	return format
-}
+func formatNow() int { return keptFormat }
 
 // A Snapshot is the result of one pass over a cluster. Each tenant in it is as it was at some moment of
 // that pass, with its history. Or it is what followers had copied at one moment.

@@ -9,7 +9,6 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/ctxtime"
-	"paddock/internal/base/level"
 	"paddock/internal/base/stock"
 )
 
@@ -34,13 +33,9 @@ func (c ClientRules) With(name string, change func(*ClientRule)) ClientRules {
 	return changed
 }
 
-// Refuses says whether a rule is in force. It goes by the record's own level, so that no worker
-// enforces a rule before it has heard of what was allowed before that level.
+// Refuses says whether a rule is in force.
 func (r *Record) Refuses(rule *stock.Rule) bool {
-	if decision := r.Clients[rule.Name].Decision; decision != "" {
-		return decision == api.Refuse
-	}
-	return r.Level.Level >= level.Fourth
+	return r.Clients[rule.Name].Decision != api.Allow
 }
 
 // clientUses are those that this worker has yet to put into the record, by the rule's name.

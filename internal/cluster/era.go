@@ -6,8 +6,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-
-	"paddock/internal/base/level"
 )
 
 const (
@@ -79,10 +77,9 @@ func (s StoreLosses) lacksAny(now StoreLosses) bool {
 }
 
 // NoteStoreLosses starts a new era for all tenants, if any of the losses is new. The record itself lives in the first group.
-// Below level 4 a loss may be years old, since release 0.5.0 noted one only for replicas. The rise of the level notes those.
 func (r *Record) NoteStoreLosses(now StoreLosses) {
 	noted := &r.StoreLosses
-	if own, asked := now.ByGroup[0]; asked && own != noted.ByGroup[0] && r.Level.Level >= level.Fourth {
+	if own, asked := now.ByGroup[0]; asked && own != noted.ByGroup[0] {
 		r.noteRewound()
 	}
 	if noted.Map = max(noted.Map, now.Map); noted.lacksAny(now) {

@@ -5,13 +5,12 @@ import (
 	"time"
 
 	"paddock/internal/base/health"
-	"paddock/internal/base/level"
 	"paddock/internal/base/parallel"
 	"paddock/internal/base/placement"
 )
 
 // Workers judge their partners, and announce their complaints. Each view adds those up. A store judges itself, since that
-// only informs the operator. So does a worker below the fourth level, where others may neither complain nor heed complaints.
+// only informs the operator.
 
 // Fellows returns the nodes that this one is compared with: those of its role that are at work, and farthest from it.
 func (n *Node) Fellows() (names []string) {
@@ -34,17 +33,12 @@ func (n *Node) comparePeers() health.Peers {
 // Trial returns the work by which this worker, which has just been found slow, can show that it no longer is.
 func (n *Node) Trial() health.Trial { return n.comparePeers().Trial(*n.peers.Health().Vitals()) }
 
-// judgedByPeers says whether this node's complaints, and those about it, count.
-func (n *Node) judgedByPeers() bool {
-	return n.config.Role == Worker && n.config.Level.Now() >= level.Fourth
-}
-
 // judge ends a window.
 func (n *Node) judge(self *health.Judge) {
 	table, now := n.peers.Health(), n.peers.Now()
 	switch {
 	case n.config.StayAtWork:
-	case n.judgedByPeers():
+	case n.config.Role == Worker:
 		n.announceSpeed("", false, false)
 		table.JudgePartners(n.View().Fleet(), now)
 	case table.Flapping():
@@ -57,7 +51,7 @@ func (n *Node) judge(self *health.Judge) {
 
 // complain announces any change in this worker's complaints. origin is the time of day at which the transport's clock read zero.
 func (n *Node) complain(origin time.Time) {
-	if n.config.StayAtWork || !n.judgedByPeers() {
+	if n.config.StayAtWork || n.config.Role != Worker {
 		return
 	}
 	before, complaints := n.member().Complaints, n.peers.Health().Complaints(time.Duration(origin.UnixNano()))

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"paddock/internal/base/level"
 	"paddock/internal/base/pulse"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
@@ -19,7 +18,7 @@ const (
 // recallProgress runs as the store takes its seat. An unbroken disk goes on from its cursors, and with what it knew of its files.
 // Any other gives those up, and its log too, before it can earn a proof (K4).
 func (n *node) recallProgress(unbroken bool) error {
-	if last, _ := n.disk.LogEnd(); last.Start != 0 && !unbroken || last.Start == 0 && n.Level.Now() >= level.Fourth {
+	if last, _ := n.disk.LogEnd(); last.Start == 0 || !unbroken {
 		n.disk.BeginLog()
 	}
 	forgotten := map[disk.Note]any{disk.ScrubNote: scrubNote{InDoubt: true}}
@@ -79,7 +78,7 @@ func (n *node) logPage(q query, forPeer bool) (p page, _ error) {
 	return p, n.disk.Sync()
 }
 
-// keepLog begins the log once the cluster's level allows it, and drops the entries that all peers have taken.
+// keepLog indexes the slots, and then drops the entries that all peers have taken.
 func (n *node) keepLog() {
 	trimmedAt, indexed := time.Now(), false
 	for range pulse.Every(n.ctx, watchEvery) {
@@ -87,10 +86,7 @@ func (n *node) keepLog() {
 		n.metrics.logEntries.Set(float64(entries))
 		switch {
 		case !n.seated.Load():
-		case last.Start == 0 && n.Level.Now() >= level.Fourth:
-			n.disk.BeginLog()
-			n.reclaim() // which lists the packs' lengths
-		case last.Start != 0 && !indexed:
+		case !indexed:
 			indexed = n.disk.IndexSlots(n.ctx) == nil
 		case time.Since(trimmedAt) >= trimEvery:
 			n.trimLog(last)

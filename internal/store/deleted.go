@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"paddock/internal/base/fault"
-	"paddock/internal/base/level"
 	"paddock/internal/base/wire"
 	"paddock/internal/store/disk"
 	"paddock/internal/store/slots"
@@ -39,9 +38,6 @@ func (n *node) tidyMarks() {
 
 // heldElsewhere returns the slots in which a store of another group has files. One that doesn't answer may have any that were ever its group's.
 func (n *node) heldElsewhere() (held [slots.Count]bool) {
-	if n.Level.Now() < level.Fourth { // no slot returns
-		return held
-	}
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	place := n.heads.table.place.Load()

@@ -44,7 +44,7 @@ const (
 	opHandOver   // opFetch for another group: only a store that has caught up says that the file is missing
 	opSettled    // from a peer: a page of cold heads that it has settled (S6)
 	opReadMany   // a read batch
-	opSlots      // from another group: in which slots the store has files or marks. It needs level 4
+	opSlots      // from another group: in which slots the store has files or marks
 	ops
 )
 

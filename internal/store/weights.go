@@ -20,7 +20,6 @@ const (
 )
 
 // WeighGroup gives a group a share of the slots, which then move by themselves. A weight of 0 drains it.
-// The cluster must be at level 4.
 func (c *Client) WeighGroup(ctx context.Context, group, weight int) error {
 	stores, err := c.statusWithin(ctx, 2*reportTimeout)
 	if err != nil {

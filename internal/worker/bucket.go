@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"paddock/internal/base/clock"
-	"paddock/internal/base/level"
 	"paddock/internal/storage/leaselist"
 	"paddock/internal/storage/s3"
 )
@@ -24,7 +23,7 @@ func (w *worker) openBucket(ctx context.Context, metrics *leaselist.Metrics) (*s
 	}
 	w.lists = bucket.KeepLists(leaselist.Config{
 		Worker: w.Node.Name, Uptime: clock.Uptime, Metrics: metrics, Logger: w.Node.Logger,
-		Era: func() (string, bool) { return fmt.Sprint(w.records.Current().Rewound), level.Has(level.Fourth) },
+		Era: func() string { return fmt.Sprint(w.records.Current().Rewound) },
 	})
 	w.closers = append(w.closers, func() error {
 		ctx, cancel := context.WithTimeout(context.Background(), listsWait)

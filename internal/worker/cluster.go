@@ -13,7 +13,6 @@ import (
 
 	"paddock/internal/base/health"
 	"paddock/internal/base/httpconn"
-	"paddock/internal/base/level"
 	"paddock/internal/base/placement"
 	"paddock/internal/base/room"
 	"paddock/internal/cluster"
@@ -143,10 +142,7 @@ func (w *worker) load(clientTLS *tls.Config) cluster.Load {
 		Contended: tenants.Contended, Isolated: w.withoutStorage() != nil, WrongStorage: w.binding.Reason(),
 		Unchecked: !w.binding.Serves(), FailedMigrations: w.host.Failures(),
 		Directory: w.node.Directory(), Waiting: replicas.Waiting[:min(len(replicas.Waiting), maxWaitingNamed)],
-	}
-	if level.Has(level.Fourth) {
-		load.Drawn = tenants.Drawn
-		load.KeyTroubles, load.Loans = w.ring.Troubles(), w.engine.Loans()
+		Drawn: tenants.Drawn, KeyTroubles: w.ring.Troubles(), Loans: w.engine.Loans(),
 	}
 	served, now := httpconn.Served(clientTLS), w.clock.Now()
 	load.Certificate, load.CertificateExpiring = served.OutOfDate(now), served.Expiring(now)

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"paddock/internal/base/level"
 	"paddock/internal/base/placement"
 	"paddock/internal/base/pulse"
 )
@@ -28,7 +27,7 @@ func (w *worker) weighZone() {
 	self := placement.Worker{Name: w.Node.Name, Domain: w.Node.Domain}
 	for range pulse.Every(w.ctx, weighZoneEvery) {
 		homes, local := *w.locality.homes.Load(), map[string]bool{}
-		if writing, standing := w.replicator.Counts(); level.Has(level.Fourth) && placement.OpensLocally(self, homes, writing, standing, cmp.Or(w.Standbys, 2)) {
+		if writing, standing := w.replicator.Counts(); placement.OpensLocally(self, homes, writing, standing, cmp.Or(w.Standbys, 2)) {
 			for _, home := range homes {
 				local[home.Name] = placement.Nearness(home.Domain, self.Domain) > 0
 			}

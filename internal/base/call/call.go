@@ -34,7 +34,7 @@ const (
 	Export                      // the answer is an SQLite file
 	Fork                        // the body is a ForkOrder, and the answer describes the new tenant
 	Restore                     // the body is an api.Point
-	Revoke                      // gives the tenant a new token epoch; from level 4 the body may be a subject, as JSON, which alone gets one
+	Revoke                      // gives the tenant a new token epoch; the body may be a subject, as JSON, which alone gets one
 	SetLimits                   // the body is an api.Limits
 	Move                        // the body is an api.Move
 	Take                        // makes the worker that gets it the writer: the last step of a move
@@ -45,8 +45,8 @@ const (
 	RollBack                    // the body is a transaction's baton, whose signature stands in for a grant; it opens nothing, and its answer is empty
 	Query                       // one tenant's part of a query or a fix across tenants; the body and the answer are package job's
 	Tail                        // the body is a txid, and the answer package commits' Tail after it
-	Tag                         // from level 4; the body is package history's Order, and the answer an api.Tag
-	Encrypt                     // from level 4; the body is an api.MasterKey, which is empty for the group's
+	Tag                         // the body is package history's Order, and the answer an api.Tag
+	Encrypt                     // the body is an api.MasterKey, which is empty for the group's
 )
 
 // SQL says whether the operation is one of Hrana's.
@@ -67,7 +67,6 @@ type Grant struct {
 	Rebuilds bool // the token was made for schema tools
 	Source   Source
 
-	// These are set only from level 4.
 	Rights  rights.Rights `leveltest:"zero"`
 	Subject string        `leveltest:"zero"` // whom a tenant's token was made for, if it says
 	Issued  uint64        `leveltest:"zero"` // the epoch of the subject's last revocation before it was made, or for an issuer's [EpochAt] its time
@@ -80,7 +79,7 @@ type Source struct {
 	Number  int    // of the key, the admin token's generation, or the named token's or the issuer's id
 	Checked uint64 // the version of the record by which it was found valid
 	Expires int64  `json:"-"` // Unix seconds, or 0 for never. Only a tenant's token or an issuer's has one
-	// Token is that of an [api.Author]. It is set only from level 4.
+	// Token is that of an [api.Author].
 	Token string `json:",omitempty" leveltest:"zero"`
 	// Subject is that of an issuer's token for an operator, whose calls make their own grants. It travels as the grant's.
 	Subject string `json:",omitempty" leveltest:"zero"`
@@ -94,17 +93,17 @@ const (
 	SigningKey SourceKind = iota + 1
 	AdminToken
 	NamedToken
-	IssuedToken // an issuer's, from level 4. It names its tenant, and has no id or epoch of that
+	IssuedToken // an issuer's. It names its tenant, and has no id or epoch of that
 )
 
 // A Request is one attempt at one client request.
 type Request struct {
-	Tenant string // from level 4, SQL may have a read-only name, as [api.Point.Name] writes it
+	Tenant string // SQL may have a read-only name, as [api.Point.Name] writes it
 	Op     Op
 	Grant  Grant
 	Key    receipt.Key // the router makes one up if the client sent none
 	Tag    trace.Tag
-	User   string `leveltest:"zero"` // see [api.HeaderUser]; only from level 4
+	User   string `leveltest:"zero"` // see [api.HeaderUser]
 	// Seen is a lease of the name that the router knew of before any attempt could have run. It keeps
 	// a request that names no tenant's id from a tenant that was created later.
 	Seen lease.Number
@@ -127,7 +126,7 @@ type Request struct {
 	Sender string
 	// Offer, if set, is from a trusted proxy, which will meet an answer's condition. It doesn't travel.
 	Offer lease.Offer
-	// Clock is the caller's, if that is a proxy or one of our clients (H2). It travels from level 4.
+	// Clock is the caller's, if that is a proxy or one of our clients (H2).
 	Clock readlease.Reading `leveltest:"zero"`
 	// Borrow says that the caller would send the transaction's next requests to this worker. It doesn't travel.
 	Borrow bool

@@ -428,7 +428,7 @@ func (d *decoder) value() (v sqlcall.Value) {
 		v.Float, _ = strconv.ParseFloat(string(f.number), 64) // 1e999 is how infinity is written
 	case sqlcall.Text:
 		if f.text == nil && f.encoded != nil && d.out != nil && d.out.TakesRawText { // a reply has no out
-			v.Bytes, d.out.HasRawText = d.blob(f.encoded), true
+			v.Bytes = d.blob(f.encoded)
 			break
 		}
 		d.require(f.text != nil, "value")

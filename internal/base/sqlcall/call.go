@@ -18,7 +18,6 @@ type Options struct {
 	Retries      bool   // its sender runs a transaction again after a conflict, and accepts rowids with gaps and out of order
 	Named        bool   // its sender has named itself, and so is no stock client
 	TakesRawText bool   // its sender can read [Value.Raw]
-	HasRawText   bool   // one of its arguments is raw
 	Traits       Fields // of NullBaton, NullIndex, Reordered and FromStatements, those that it has
 	Echo         uint64 // the highest replication_index that its connection has been given
 }

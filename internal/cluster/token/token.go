@@ -27,7 +27,6 @@ import (
 	"paddock/internal/base/clusterid"
 	"paddock/internal/base/hint"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/base/rights"
 	"paddock/internal/base/stack"
 	"paddock/internal/cluster/issuer"
@@ -154,9 +153,6 @@ func (a *Authority) Issue(key int, c Claims) (string, error) {
 			p.Access = rebuild
 		}
 		if c.Subject != "" || c.Rights != rights.Full {
-			if err := level.Need(level.Fourth.Stamp(), "a token with a subject or with limited rights"); err != nil {
-				return "", err
-			}
 			p.Access, p.Holder, p.Issued, p.Allow = narrow+p.Access, c.Subject, c.Issued, c.Rights.Texts()
 		}
 		if c.Rights == rights.None { // which would be read back as full rights
@@ -272,7 +268,7 @@ func (a *Authority) check(text []byte, ring *Ring) (_ Claims, early bool, err er
 	if c.Source.Kind == call.NamedToken {
 		c.takeScopes(ring.named(c.Source.Number))
 	}
-	if c.Source.Checked = ring.Version; c.Tenant == "" && level.Has(level.Fourth) {
+	if c.Source.Checked = ring.Version; c.Tenant == "" {
 		c.Source.Token = c.Who()
 	}
 	return c, false, nil

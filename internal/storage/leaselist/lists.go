@@ -39,8 +39,8 @@ const (
 // Config ties the lists to one worker.
 type Config struct {
 	Worker string
-	// Era returns a text that changes whenever storage may have gone back. It isn't ok while a process that keeps no lists may still write.
-	Era    func() (_ string, ok bool)
+	// Era returns a text that changes whenever storage may have gone back.
+	Era    func() string
 	Uptime func() time.Duration
 
 	*Metrics // or nil
@@ -139,7 +139,7 @@ func (ls *Lists) Run(ctx context.Context, d Duties) {
 	tasks.Go(func() {
 		var last string
 		for range pulse.Every(ctx, tick) {
-			if era, _ := ls.Era(); d.Serves() {
+			if era := ls.Era(); d.Serves() {
 				if era != last && last != "" {
 					ls.own.unsure.Store(true)
 				}

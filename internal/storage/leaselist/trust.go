@@ -16,7 +16,7 @@ import (
 	"paddock/internal/storage"
 )
 
-// Release 0.5.0 keeps no lists, and a copy of a bucket may have them from another moment than its heads.
+// Releases up to 0.5.0 kept no lists, and a copy of a bucket may have them from another moment than its heads.
 // So in each era one pass reads every head, and lists those that are open.
 
 const (
@@ -42,8 +42,7 @@ func (ls *Lists) readRoot(ctx context.Context) (r root, etag string, err error) 
 }
 
 func (ls *Lists) trusts(r root) bool {
-	era, ok := ls.Era()
-	return ok && r.done && r.era == era
+	return r.done && r.era == ls.Era()
 }
 
 // loadOrReset is load, but empties an object that is damaged. It first ends all trust in the lists, and fails any pass that is under way.
@@ -69,10 +68,7 @@ func (ls *Lists) loadOrReset(ctx context.Context, key string, into object) (etag
 
 // complete makes the pass, or goes on with it, for as long as this worker is elected.
 func (ls *Lists) complete(ctx context.Context, elected func() bool) error {
-	era, ok := ls.Era()
-	if !ok {
-		return nil
-	}
+	era := ls.Era()
 	if ls.doneEra == era && ls.Uptime() < ls.doneUntil {
 		return nil
 	}

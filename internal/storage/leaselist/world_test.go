@@ -216,7 +216,7 @@ func (w *world) start(worker string) *process {
 	p := &process{world: w}
 	p.Lists = New(bucket{p}, Config{
 		Worker: worker, Uptime: func() time.Duration { return time.Hour + time.Since(w.began) }, Logger: slog.New(slog.DiscardHandler),
-		Era: func() (string, bool) { return fmt.Sprint(w.era.Load()), w.era.Load() >= 0 },
+		Era: func() string { return fmt.Sprint(w.era.Load()) },
 	})
 	ctx, cancel := context.WithCancel(w.Context())
 	ended := make(chan struct{})

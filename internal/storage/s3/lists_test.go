@@ -22,7 +22,7 @@ import (
 // listing returns s once its lists are trusted. They no longer run by then, so all further requests are the test's own.
 func listing(t *testing.T, s *Storage) *Storage {
 	yes := func() bool { return true }
-	lists := s.KeepLists(leaselist.Config{Worker: "worker-0", Era: func() (string, bool) { return "", true }, Uptime: clock.Uptime, Logger: slog.Default()})
+	lists := s.KeepLists(leaselist.Config{Worker: "worker-0", Era: func() string { return "" }, Uptime: clock.Uptime, Logger: slog.Default()})
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	defer running.Wait()

@@ -19,7 +19,6 @@ import (
 	"paddock/internal/base/clock"
 	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/base/loan"
 	"paddock/internal/base/loop"
 	"paddock/internal/base/peer"
@@ -86,7 +85,7 @@ func (b *Borrower) Start(ctx context.Context, req *call.Request, done func(call.
 			return
 		}
 	}
-	if (req.Borrow || req.SQL.Loan != 0) && !req.Grant.ReadOnly && level.Has(level.Fourth) {
+	if (req.Borrow || req.SQL.Loan != 0) && !req.Grant.ReadOnly {
 		if caller := req.Clock.Beside(readlease.ThisMachine()); caller.Known() && b.worthOffering() {
 			b.offer(ctx, req, loan.Ask{At: clock.Uptime(), Caller: caller}, done)
 			return

@@ -13,7 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"paddock/internal/base/level"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/wire"
@@ -130,9 +129,8 @@ func (ch *Chore) release(worker string) {
 	ch.freed = make(chan struct{})
 }
 
-// others returns none until every worker knows the call.
 func (c *Crew) others() (names []string) {
-	if c == nil || !level.Has(level.Fourth) {
+	if c == nil {
 		return nil
 	}
 	for _, name := range c.workers() {

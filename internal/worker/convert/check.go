@@ -10,7 +10,6 @@ import (
 	"regexp"
 	"slices"
 
-	"paddock/internal/base/level"
 	"paddock/internal/base/sqlcall"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/engine/sqlite"
@@ -37,11 +36,7 @@ func (v Converter) Check(ctx context.Context, file io.ReaderAt, size int64) erro
 	}
 	defer conn.Close()
 	c := &check{FileConn: conn, file: content}
-	err = c.verifyAll()
-	if err != nil && !c.Conn().Broken() && !level.Has(level.Fourth) {
-		return c.verifyUnderEitherLike(err)
-	}
-	return err
+	return c.verifyAll()
 }
 
 // verifyAll checks the pages, and compares each index with its table.
@@ -106,7 +101,6 @@ type check struct {
 
 	excused    []string        // the starts of findings that are no damage
 	uncomputed map[string]bool // the folded names of the tables whose check a failing column has cut short
-	eitherLike bool            // see likes.go
 }
 
 func (c *check) scan(query string, rows sqlite.Rows) error {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"io"
 
-	"paddock/internal/base/level"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/engine/sqlite"
 	"paddock/internal/worker/engine/sqlite/core"
@@ -27,7 +26,7 @@ func (v Converter) dryRepair(ctx context.Context, d *engine.Database) (_ *repair
 	if t.header, err = headerOf(snapshot.Reader(ctx)); err != nil {
 		return nil, err
 	}
-	r := &repair{target: readOnly(t.read), converter: v, ctx: ctx, header: t.header, fourth: level.Has(level.Fourth)}
+	r := &repair{target: readOnly(t.read), converter: v, ctx: ctx, header: t.header}
 	if err := r.readSchema(); err != nil {
 		return nil, err
 	}

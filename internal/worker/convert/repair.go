@@ -11,7 +11,6 @@ import (
 	"sync"
 
 	"paddock/api"
-	"paddock/internal/base/level"
 	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine"
@@ -36,7 +35,6 @@ type repair struct {
 	ctx       context.Context
 	header    sqlitefile.Header // at the start
 	fragile   sqlite.Fragility
-	fourth    bool // the cluster had reached that level at the start
 	namesakes bool // the schema has some
 	declared  bool // to be Django's
 	Unrepaired
@@ -54,7 +52,7 @@ func headerOf(file io.ReaderAt) (h sqlitefile.Header, err error) {
 }
 
 func (v Converter) newRepair(ctx context.Context, p target) (*repair, error) {
-	r := &repair{target: p, converter: v, ctx: ctx, fourth: level.Has(level.Fourth)}
+	r := &repair{target: p, converter: v, ctx: ctx}
 	if err := p.read(func(file *io.SectionReader) (err error) {
 		r.header, err = headerOf(file)
 		return err
@@ -92,7 +90,7 @@ func (r *repair) examine(d sqlitefile.Dialect, fn func(*check) error) error {
 			return err
 		}
 		defer conn.Close()
-		return fn(&check{FileConn: conn, file: file, eitherLike: !r.fourth})
+		return fn(&check{FileConn: conn, file: file})
 	})
 }
 
@@ -131,7 +129,7 @@ func (r *repair) run() error {
 	if err != nil {
 		return err
 	}
-	return r.settle(d, sqlite.SoundStamp(r.fourth, r.namesakes && !r.declared))
+	return r.settle(d, sqlite.SoundStamp(r.namesakes && !r.declared))
 }
 
 const eitherDefaults = sqlitefile.PrintsDefaults | sqlitefile.SpellsDefaults
@@ -233,14 +231,8 @@ func (r *repair) repairTable(d sqlitefile.Dialect, table string, suspects []sqli
 
 // rebuild fills an index anew, or else sets it aside if it can.
 func (r *repair) rebuild(d sqlitefile.Dialect, index sqlite.Definition) (dropped bool, _ error) {
-	need, err := r.remedyUnderEitherLike(d, index)
-	if err != nil || need == noRemedy {
-		return false, err
-	} else if need == setItAside {
-		return true, r.drop(index, "it depends on PRAGMA case_sensitive_like, so set that as your application does")
-	}
 	search := core.IsVirtual(index.Kind, index.SQL)
-	err = r.change(func(run query, _ func() *sqlite.Conn) error {
+	err := r.change(func(run query, _ func() *sqlite.Conn) error {
 		if search {
 			return rebuildSearch(run, index)
 		}
@@ -250,11 +242,6 @@ func (r *repair) rebuild(d sqlitefile.Dialect, index sqlite.Definition) (dropped
 				return err
 			}
 			index.Name, index.SQL = fmt.Sprint(key[0][0]), ""
-		}
-		if need == rebuildSensitive {
-			if _, err := run("PRAGMA case_sensitive_like = ON"); err != nil {
-				return err
-			}
 		}
 		_, err := run("REINDEX main.%s", sqltext.QuoteName(index.Name))
 		return err

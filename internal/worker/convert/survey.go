@@ -49,9 +49,6 @@ func (c *check) suspects(indexes []sqlite.Definition) ([]sqlite.Definition, erro
 			return nil, err
 		}
 	}
-	if c.eitherLike {
-		return c.suspectsUnderEitherLike(indexes, usual)
-	}
 	return usual.index, nil
 }
 

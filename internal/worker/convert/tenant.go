@@ -9,7 +9,6 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/base/sqlcall"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/engine/sqlite"
@@ -29,11 +28,7 @@ func (v Converter) Repair(ctx context.Context, d *engine.Database, commit func(*
 			d.SetRepairStage(engine.RepairInsists)
 		}
 		t := &staleTenant{db: d, ctx: ctx, commit: commit}
-		fourth := level.Has(level.Fourth)
 		unrepaired, err := v.repairOnce(t)
-		if err != nil && fourth != level.Has(level.Fourth) { // which refuses some of the third level's SQL
-			continue
-		}
 		if failure, own := errors.AsType[*sqlcall.Error](err); own {
 			err = call.Refuse(api.Conflict, "%v, and that failed: %s. Each request tries again. If it goes on failing, export the tenant, repair the file with sqlite3 "+
 				"until REINDEX passes, and import it", engine.ErrStaleIndexes, failure.Message)

@@ -7,7 +7,6 @@ import (
 	"math"
 	"time"
 
-	"paddock/internal/base/level"
 	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/admit"
@@ -132,7 +131,7 @@ const awaitedFor = 50 * time.Millisecond
 
 // awaited says whether a request waits for the write turn, or is likely to before a transaction that has it ends.
 func (d *Database) awaited() bool {
-	return level.Has(level.Fourth) && (d.engine.now() < time.Duration(d.awaitedUntil.Load()) || d.turn.Contended())
+	return d.engine.now() < time.Duration(d.awaitedUntil.Load()) || d.turn.Contended()
 }
 
 // HasTurn says whether a request that is being served has the write turn. Any goroutine may call it.

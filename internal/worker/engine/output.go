@@ -6,7 +6,6 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/hrana"
-	"paddock/internal/base/level"
 	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/stock"
 )
@@ -37,7 +36,7 @@ func (o *output) Row(values []sqlcall.Value) error {
 		return err
 	}
 	more, err := sqlcall.RowBytes(values)
-	if err != nil && o.call.TakesRawText && level.Has(level.Fourth) {
+	if err != nil && o.call.TakesRawText {
 		values = sqlcall.WithRawText(values)
 		more, err = sqlcall.RowBytes(values)
 	}

@@ -8,7 +8,6 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/hrana"
-	"paddock/internal/base/level"
 	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/stock"
 	"paddock/internal/worker/admit"
@@ -89,11 +88,6 @@ func (p *pipeline) decode() error {
 	}
 	if err := p.body.Decode(p.req.Body, p.req.Cursor, &p.db.shapes); err != nil {
 		return fmt.Errorf("%w: %w", ErrBadRequest, err)
-	}
-	if p.body.HasRawText {
-		if err := level.Need(level.Fourth.Stamp(), "an argument of text that isn't UTF-8"); err != nil {
-			return fmt.Errorf("%w: %w", ErrBadRequest, err)
-		}
 	}
 	p.guard.stock, p.guard.pinned = stock.NewGuard(&p.body.Call, p.req.Clients, p.db.name), p.body.Pinned
 	return nil

@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"paddock/internal/base/clock"
-	"paddock/internal/base/level"
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/pages/delta"
 	"paddock/internal/worker/pages/pagefile"
@@ -64,9 +63,6 @@ func readChangeHeader(r *wire.Reader) changeHeader {
 	if h.size < 0 || h.size > pagefile.MaxSize {
 		r.Fail(wire.ErrMalformed)
 	}
-	if len(h.author) > 0 && r.Err() == nil {
-		level.Saw(level.Fourth)
-	}
 	return h
 }
 
@@ -103,7 +99,7 @@ func ChangeTime(change []byte) (clock.Date, error) {
 // ChangeAuthor returns the part of a change that [Writer.Sign] was given, if any.
 func ChangeAuthor(change []byte) []byte { return readChangeHeader(wire.NewReader(change)).author }
 
-// Sign gives the change of the next [Writer.Seal] an author, which history keeps with it. It needs the fourth level.
+// Sign gives the change of the next [Writer.Seal] an author, which history keeps with it.
 // The bytes must last until then.
 func (w *Writer) Sign(author []byte) { w.author = author }
 

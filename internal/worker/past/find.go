@@ -15,7 +15,6 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/base/timing"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
@@ -155,9 +154,6 @@ func Named(all []Tagged, tenant, name string) (Tagged, error) {
 
 // Find returns the moment of a read-only name. Only a tag reaches a deleted tenant, and none does if an id is given.
 func (f *Finder) Find(ctx context.Context, name string, at api.Point, only lease.TenantID) (Moment, error) {
-	if err := level.Need(level.Fourth.Stamp(), "reading the past by a name like "+at.Name(name)); err != nil {
-		return Moment{}, err
-	}
 	point, err := history.PointOf(at, 0)
 	switch {
 	case err != nil:

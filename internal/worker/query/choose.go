@@ -27,7 +27,7 @@ type choice struct {
 type filter struct {
 	Named bool    `json:"named"` // so each tenant must exist, and may be a branch
 	Group *string `json:"group"`
-	// Tags, from level 4, has the tag at which each group is read. It leaves out all other tenants.
+	// Tags has the tag at which each group is read. It leaves out all other tenants.
 	Tags map[string]cluster.TagID `json:"tags,omitempty" leveltest:"zero"`
 }
 

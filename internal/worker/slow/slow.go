@@ -13,7 +13,6 @@ import (
 
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/health"
-	"paddock/internal/base/level"
 	"paddock/internal/base/pulse"
 	"paddock/internal/base/timing"
 	"paddock/internal/cluster"
@@ -64,7 +63,7 @@ func Run(ctx context.Context, c Config) {
 // yieldToPulls holds back the moves of a worker that is late in all it does. They would only delay its answers to its standbys' fences.
 func (c Config) yieldToPulls(ctx context.Context) {
 	self, _ := c.Node.View().Member(c.Node.Peers().Name())
-	if waits := c.Node.Peers().Health().Vitals().Wait; self.Crawls && max(waits[health.CPU], waits[health.Links]) >= timing.Probe && level.Has(level.Fourth) {
+	if waits := c.Node.Peers().Health().Vitals().Wait; self.Crawls && max(waits[health.CPU], waits[health.Links]) >= timing.Probe {
 		ctxtime.Sleep(ctx, timing.Promise)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -14,7 +13,6 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/base/receipt"
 	failover "paddock/internal/base/timing"
 	"paddock/internal/worker/engine"
@@ -211,9 +209,6 @@ func ParseLimits(text []byte) (limits api.Limits, _ error) {
 	if limits.RequestBytes > api.MaxRequestBytes || limits.MemoryBytes > maxMemory || limits.SQLTimeMS > maxSQLTime.Milliseconds() {
 		return limits, call.Refuse(api.BadRequest, "request_bytes can be at most %d, memory_bytes %d, and sql_time_ms %d",
 			api.MaxRequestBytes, maxMemory, maxSQLTime.Milliseconds())
-	}
-	if early, is := errors.AsType[*api.Error](level.Need(level.Fourth.Stamp(), "quoted_strings")); is && limits.QuotedStrings {
-		return limits, call.Refuse(early.Code, "%s", early.Message)
 	}
 	return limits, nil
 }

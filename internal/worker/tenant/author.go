@@ -9,7 +9,6 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/base/loop"
 	failover "paddock/internal/base/timing"
 	"paddock/internal/worker/pages"
@@ -26,10 +25,7 @@ type SchemaAudit interface {
 
 // appendAuthor encodes that of the request's commit onto b. A nil request is the writer's own.
 func (a *attempt) appendAuthor(b []byte) []byte {
-	switch {
-	case !level.Has(level.Fourth):
-		return b
-	case a == nil:
+	if a == nil {
 		return call.AppendAuthor(b, api.Author{Token: "paddock"}, false)
 	}
 	return call.AppendAuthor(b, a.Author(), a.auditsSchema())

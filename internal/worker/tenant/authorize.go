@@ -6,7 +6,6 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/worker/replication"
 )
 
@@ -21,7 +20,7 @@ func (a *attempt) authorize() error {
 		return nil
 	case a.Meant != 0 && a.Meant < a.t.born:
 		return call.Refuse(api.TenantNotFound, "the tenant that had lease %d was deleted, and another has its name", a.Meant)
-	case a.Meant > a.t.tenure.Route().Lease && level.Has(level.Fourth): // its caller may take it for a txid, and the present for the past
+	case a.Meant > a.t.tenure.Route().Lease: // its caller may take it for a txid, and the present for the past
 		return call.Refuse(api.TenantNotFound, "the tenant has had no lease %d. To read txid %[1]d, write %s", a.Meant, api.Point{AtTXID: new(uint64(a.Meant))}.Name(a.Tenant))
 	case g.ByName() && a.predatesTenant():
 		return &call.Refusal{Code: api.TenantNotFound, Message: "the tenant was deleted, and another has its name", Route: a.t.tenure.Route()}

@@ -8,7 +8,6 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/tenant/history"
@@ -69,9 +68,6 @@ func (t *tenant) deleteAsStored(ctx context.Context, how api.Delete) error {
 
 // mayDelete refuses what a legal hold or a tag forbids, by a record that misses no change from before the call.
 func (t *tenant) mayDelete(ctx context.Context, how api.Delete) error {
-	if !level.Has(level.Fourth) {
-		return nil
-	}
 	cfg := &t.host.cfg
 	passed := cfg.Clock.Passed()
 	if err := cfg.Cluster.Refresh(ctx); err != nil {

@@ -9,7 +9,6 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/base/loop"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/readlease"
@@ -108,7 +107,7 @@ func (a *attempt) leave(out outcome, err error) {
 	default:
 		a.confirms = out.proof == byStandbyAlone || out.proof != byCommit && !a.provedByLog()
 		to := a.recipient()
-		if out.transaction != 0 && level.Has(level.Fourth) {
+		if out.transaction != 0 {
 			to.Statement = replication.Statement{Transaction: out.transaction, Caller: a.Clock.Beside(readlease.ThisMachine())}
 		}
 		a.t.tenure.Then(to, out.upTo, a.confirms, a.patience(), a.release)

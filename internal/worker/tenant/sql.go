@@ -10,7 +10,6 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/base/receipt"
 	"paddock/internal/base/txn"
 	"paddock/internal/worker/engine"
@@ -32,7 +31,7 @@ func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]
 		// A key that stands for a whole transaction would keep a conflict as its answer for good.
 		Concurrent: a.concurrentUnder(a.host.cfg.Cluster.Concurrent()) && !a.SQL.KeyedTransaction, KeyedTransaction: a.SQL.KeyedTransaction,
 	}
-	a.sql.MayBeConcurrent = a.concurrentUnder(true) && !a.SQL.KeyedTransaction && level.Has(level.Fourth)
+	a.sql.MayBeConcurrent = a.concurrentUnder(true) && !a.SQL.KeyedTransaction
 	if a.MemoryHolder != nil && flush == nil {
 		a.MemoryHolder.Keep(nil) // an earlier attempt's, which this one might otherwise wait for
 		a.sql.Keep = a.MemoryHolder

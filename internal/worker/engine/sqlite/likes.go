@@ -5,21 +5,19 @@ import (
 	"strings"
 	"unicode"
 
-	"paddock/internal/base/level"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/sqlite/core"
 )
 
 // What a database stores may not depend on a stream's setting, or two streams would keep one index by different rules.
-// So from the fourth level, LIKE in an index or a generated column always ignores case, and a stream that wants otherwise is refused.
+// So LIKE in an index or a generated column always ignores case, and a stream that wants otherwise is refused.
 
 var errStoredLike = NewError("SQLITE_MISUSE", "PRAGMA case_sensitive_like can't be on while an index or a generated column has LIKE, which always ignores case there. "+
 	"With the PRAGMA off, define that again with GLOB, which always heeds case")
 
-// admitLikes comes before each run of a statement. It goes by the present level, and not by that of the transaction's start,
-// so that no write can make an index wrong once its repair has begun.
+// admitLikes comes before each run of a statement.
 func (c *Conn) admitLikes(s *stmt, sql []byte) error {
-	if c.switches&core.CaseSensitiveLike == 0 || s.kind != sqltext.Query && !s.kind.Writes() || !level.Has(level.Fourth) {
+	if c.switches&core.CaseSensitiveLike == 0 || s.kind != sqltext.Query && !s.kind.Writes() {
 		return nil
 	}
 	stores := c.schema.storesLike || s.kind == sqltext.Define && storesLike(string(sql))

@@ -14,7 +14,6 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/base/parallel"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
@@ -76,7 +75,7 @@ func (t *Tenants) listStored(ctx context.Context, q storage.Query) (api.StoredLi
 // recordKept comes before a backup hears of a deletion, which may have been cut short before its record was made.
 // Only that record brings the tenant among those of [Tenants.ListKept].
 func (t *Tenants) recordKept(ctx context.Context, name string, last lease.Head) (err error) {
-	if level.Has(level.Fourth) && !storage.IsTemplate(name) && t.outlastsRetention(deleted.Tenant{Name: name, Head: last}) {
+	if !storage.IsTemplate(name) && t.outlastsRetention(deleted.Tenant{Name: name, Head: last}) {
 		_, err = t.kept(ctx, name)
 	}
 	return err

@@ -10,7 +10,6 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/storage"
 	"paddock/internal/worker/tenant/deleted"
 )
@@ -29,9 +28,6 @@ func backupName(place uint64) string { return fmt.Sprintf("%s%016x", storage.Bac
 
 // StoredChanges returns the names that may differ from a place's snapshot, if it can tell.
 func (t *Tenants) StoredChanges(ctx context.Context, place uint64, snapshot string) (changes api.StoredChanges, _ error) {
-	if err := level.Need(level.Fourth.Stamp(), "a backup of only what has changed"); err != nil {
-		return changes, err
-	}
 	if err := t.refresh(ctx); err != nil {
 		return changes, err
 	}
@@ -74,9 +70,6 @@ const maxCursor = 1 << 20
 
 // SaveCursor keeps the cursor of a place's latest snapshot.
 func (t *Tenants) SaveCursor(ctx context.Context, cursor api.BackupCursor) (none struct{}, _ error) {
-	if err := level.Need(level.Fourth.Stamp(), "a backup of only what has changed"); err != nil {
-		return none, err
-	}
 	settings, err := json.Marshal(cursor)
 	if err != nil || len(settings) > maxCursor {
 		return none, api.Errorf(api.BadRequest, "that is no backup's cursor")

@@ -13,7 +13,6 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/base/parallel"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
@@ -32,9 +31,6 @@ const (
 
 // checkMaster refuses a master key unless every worker that is up can unwrap what this one wraps.
 func (t *Tenants) checkMaster(ctx context.Context, master string) error {
-	if err := level.Need(level.Fourth.Stamp(), "encryption"); err != nil {
-		return err
-	}
 	if _, err := kms.Parse(master); err != nil {
 		return api.Errorf(api.BadRequest, "%v", err)
 	}

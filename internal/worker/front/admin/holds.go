@@ -13,7 +13,6 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/base/parallel"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
@@ -46,11 +45,8 @@ func (t *Tenants) PlaceHold(ctx context.Context, name string, how api.PlaceLegal
 	if n := utf8.RuneCountInString(hold.Reason); n == 0 || n > maxReason || strings.ContainsFunc(hold.Reason, unicode.IsControl) {
 		return hold, api.Errorf(api.BadRequest, "a legal hold needs a reason, of one line and up to %d characters", maxReason)
 	}
-	err := level.Need(level.Fourth.Stamp(), "a legal hold")
-	if err == nil {
-		hold.Since, err = t.now()
-	}
-	if err == nil {
+	var err error
+	if hold.Since, err = t.now(); err == nil {
 		err = t.checkAnyKept(ctx, name)
 	}
 	if err != nil {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"paddock/api"
-	"paddock/internal/base/level"
 	"paddock/internal/cluster"
 	"paddock/internal/cluster/issuer"
 	"paddock/internal/cluster/token"
@@ -32,9 +31,6 @@ func (f *Fleet) describeIssuer(i *token.Issuer) api.KnownIssuer {
 
 // AddIssuer fetches an issuer's keys, and succeeds once every worker that answers takes its tokens.
 func (f *Fleet) AddIssuer(ctx context.Context, wanted api.Issuer) (known api.KnownIssuer, _ error) {
-	if err := level.Need(level.Fourth.Stamp(), "an issuer"); err != nil {
-		return known, err
-	}
 	if err := issuer.Check(wanted); err != nil {
 		return known, api.Errorf(api.BadRequest, "%v", err)
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"paddock/api"
-	"paddock/internal/base/level"
 	"paddock/internal/cluster"
 	"paddock/internal/worker/pages/pagefile"
 	"paddock/internal/worker/replay"
@@ -32,9 +31,6 @@ func (t *Tenants) GroupRetention(ctx context.Context, name string) (api.GroupRet
 func (t *Tenants) SetGroupRetention(ctx context.Context, name string, to api.GroupRetention) (api.GroupRetention, error) {
 	if limit := int64(maxRetention.Seconds()); to.RetentionS < 0 || to.RetentionS > limit || to.Inherited == (to.RetentionS != 0) {
 		return to, api.Errorf(api.BadRequest, "give either retention_s, from 1 to %d, or \"inherited\": true for the cluster's", limit)
-	}
-	if err := level.Need(level.Fourth.Stamp(), "a group's own retention"); err != nil {
-		return to, err
 	}
 	group, err := t.findGroup(ctx, name)
 	if err != nil {

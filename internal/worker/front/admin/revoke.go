@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/base/parallel"
 	"paddock/internal/cluster/token"
 	"paddock/internal/worker/tenant/settings"
@@ -20,7 +18,7 @@ func (t *Tenants) Revoke(ctx context.Context, name string) error { return t.revo
 
 // RevokeSubject ends those of one subject.
 func (t *Tenants) RevokeSubject(ctx context.Context, name, subject string) error {
-	if err := cmp.Or(api.CheckSubject("a subject", subject), level.Need(level.Fourth.Stamp(), "revoking a subject's tokens")); err != nil {
+	if err := api.CheckSubject("a subject", subject); err != nil {
 		return err
 	}
 	return t.revoke(ctx, name, subject)

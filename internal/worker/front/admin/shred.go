@@ -10,7 +10,6 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/crypt"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
 	"paddock/internal/worker/keys"
@@ -76,7 +75,7 @@ func isKey(r keys.Record) bool { return r.ID() != crypt.KeyID{} }
 
 // checkShred refuses to purge a tenant whose backups would stay readable.
 func (t *Tenants) checkShred(ctx context.Context, name string) error {
-	if err := cmp.Or(level.Need(level.Fourth.Stamp(), "shredding"), t.refresh(ctx)); err != nil {
+	if err := t.refresh(ctx); err != nil {
 		return err
 	}
 	records, err := t.keysOf(ctx, name)

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"paddock/api"
-	"paddock/internal/base/level"
 	"paddock/internal/base/voting"
 	"paddock/internal/cluster"
 	"paddock/internal/store"
@@ -87,9 +86,6 @@ func (s survey) judgeMoves(f *findings) {
 func (f *Fleet) storeGroup(ctx context.Context, name string) ([]store.NodeStatus, error) {
 	if f.Stores == nil {
 		return nil, errNoStores
-	}
-	if err := level.Need(level.Fourth.Stamp(), "changing a group of stores"); err != nil {
-		return nil, err
 	}
 	if _, err := read(ctx, func(ctx context.Context) (any, error) { return nil, f.Stores.ReadMap(ctx) }); err != nil {
 		return nil, err

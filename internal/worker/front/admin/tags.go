@@ -13,7 +13,6 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
 	"paddock/internal/worker/past"
@@ -22,11 +21,6 @@ import (
 	"paddock/internal/worker/tenant/migrate"
 	"paddock/internal/worker/tenant/tags"
 )
-
-// checkTag comes first in every call that names a tag.
-func checkTag(name string) error {
-	return cmp.Or(level.Need(level.Fourth.Stamp(), "a tag"), api.CheckTagName(name))
-}
 
 // now returns a time that isn't before this moment, for what must last at least so long from it.
 func (t *Tenants) now() (time.Time, error) {
@@ -76,7 +70,7 @@ func (t *Tenants) Tags(ctx context.Context, tenant string) (api.TagList, error) 
 }
 
 func (t *Tenants) tagOf(ctx context.Context, tenant, name string) (past.Tagged, error) {
-	if err := checkTag(name); err != nil {
+	if err := api.CheckTagName(name); err != nil {
 		return past.Tagged{}, err
 	}
 	all, err := t.tagsOf(ctx, tenant)
@@ -238,7 +232,7 @@ func (t *Tenants) CreateGroupTag(ctx context.Context, groupName, name string, ho
 	if how.AtTXID != nil || how.AtTag != "" {
 		return api.Tag{}, api.Errorf(api.BadRequest, "each tenant has its own txids, so a group's tag takes only at_time")
 	}
-	if err := checkTag(name); err != nil {
+	if err := api.CheckTagName(name); err != nil {
 		return api.Tag{}, err
 	}
 	group, err := t.findGroup(ctx, groupName)
@@ -305,7 +299,7 @@ func (t *Tenants) checkWhole(r *cluster.Record, group string, at time.Time) erro
 
 // changeGroupTag calls change with a group's tag, in a record that is about to be stored.
 func (t *Tenants) changeGroupTag(ctx context.Context, groupName, name string, change func(r *cluster.Record, group string, g *cluster.GroupTag) error) error {
-	if err := checkTag(name); err != nil {
+	if err := api.CheckTagName(name); err != nil {
 		return err
 	}
 	group, record, err := t.taggedGroup(ctx, groupName)
@@ -392,5 +386,5 @@ func checkPoint(at api.Point) error {
 	if at.AtTag == "" {
 		return nil
 	}
-	return checkTag(at.AtTag)
+	return api.CheckTagName(at.AtTag)
 }

@@ -10,7 +10,6 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages"
@@ -239,9 +238,6 @@ func (t *Tenants) Purge(ctx context.Context, name string, named ...string) error
 // checkErasure calls check with a time that has passed, once [Tenants.Record] has every hold and tag from before that.
 func (t *Tenants) checkErasure(ctx context.Context, check func(passed time.Time) error) error {
 	passed := t.Pages.Clock().Passed()
-	if !level.Has(level.Fourth) {
-		return nil
-	}
 	if err := t.refresh(ctx); err != nil {
 		return err
 	}

@@ -7,7 +7,6 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/base/receipt"
 	"paddock/internal/cluster/token"
 	"paddock/internal/worker/front/admin"
@@ -33,7 +32,7 @@ func (r *request) authorize(c *Call, claims token.Claims, err error) error {
 	}
 	if err == nil && len(c.User) > 0 {
 		r.User = string(c.User)
-		err = cmp.Or(api.CheckSubject(api.HeaderUser, r.User), level.Need(level.Fourth.Stamp(), "the header "+api.HeaderUser))
+		err = api.CheckSubject(api.HeaderUser, r.User)
 	}
 	if err != nil && len(name) > 0 {
 		r.Tenant = string(name) // for the audit log
@@ -69,7 +68,7 @@ func (r *request) chooseMoment(at api.Point) error {
 		return api.Errorf(api.Forbidden, "the past shows deleted rows, so it needs a token from `paddock tenant token %s --past`", r.Tenant)
 	}
 	r.Tenant = at.Name(r.Tenant)
-	return level.Need(level.Fourth.Stamp(), "reading the past by a name like "+r.Tenant)
+	return nil
 }
 
 // splitName splits "acme@7" into a tenant's name and a lease, and "acme@2026-12" into a name and a moment.

@@ -10,7 +10,6 @@ import (
 	"paddock/internal/base/buffer"
 	"paddock/internal/base/call"
 	"paddock/internal/base/hrana"
-	"paddock/internal/base/level"
 	"paddock/internal/base/loop"
 	"paddock/internal/base/patience"
 	"paddock/internal/base/readlease"
@@ -68,7 +67,7 @@ func (e *Entry) newRequest(ctx context.Context, c *Call, done func(*Reply)) *req
 	r.Op, r.Throttled, r.Report, r.Offer, r.Tag = c.Op, c.Throttled, c.Report, c.Offer, c.Tag.Named()
 	r.Clock = c.Clock
 	r.Patience = min(cmp.Or(c.Patience, patience.OfToken(c.Token)), patience.Most)
-	r.Borrow = c.Borrow && c.Clock.Beside(readlease.ThisMachine()).Known() && level.Has(level.Fourth)
+	r.Borrow = c.Borrow && c.Clock.Beside(readlease.ThisMachine()).Known()
 	if r.resendable { // any other client may have closed only its own half, as netcat does
 		r.Client = c.Client
 	}

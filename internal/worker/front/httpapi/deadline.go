@@ -6,7 +6,6 @@ import (
 	"strconv"
 
 	"paddock/api"
-	"paddock/internal/base/level"
 )
 
 // tellTime keeps its answer out of a gateway's cache, since deadlines are made from it.
@@ -18,7 +17,7 @@ func (s *Server) tellTime(w *exchange, r *http.Request) error {
 
 // needDeadline is for a call that nothing can undo. Without a deadline, one that a gateway has held looks just like a new one.
 func needDeadline(r *http.Request) error {
-	if r.Header.Get(api.HeaderDeadline) == "" && level.Has(level.Fourth) {
+	if r.Header.Get(api.HeaderDeadline) == "" {
 		return api.Errorf(api.BadRequest, api.NeedsDeadline)
 	}
 	return nil

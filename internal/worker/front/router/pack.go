@@ -6,7 +6,6 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"paddock/internal/base/call"
-	"paddock/internal/base/level"
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/front/router/routing"
@@ -44,7 +43,7 @@ var (
 )
 
 func (r *Router) packs(req *call.Request) bool {
-	return r.Overloaded != nil && req.Op.Pipeline() && len(req.Body) <= admit.SmallBody && r.Overloaded() && level.Has(level.Fourth)
+	return r.Overloaded != nil && req.Op.Pipeline() && len(req.Body) <= admit.SmallBody && r.Overloaded()
 }
 
 // pack returns a message's header with a byte that says whether its body is compressed, and that body.

@@ -8,7 +8,6 @@ import (
 
 	"paddock/internal/base/clock"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/storage"
 )
 
@@ -58,7 +57,7 @@ func (f *Files) Expire(ctx context.Context, m Manifest, cutoff time.Time) (Manif
 	if err != nil {
 		return m, err
 	}
-	if oldest.Number > 0 && level.Has(level.Fourth) {
+	if oldest.Number > 0 {
 		m.began = m.Began()
 	}
 	m.Oldest, m.NextTime = oldest, min(next.Time.Latest, m.Latest.Time.Latest)

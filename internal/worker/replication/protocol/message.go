@@ -105,7 +105,6 @@ type Message struct {
 	Asker, Roll, Known uint64
 	Closed             []lease.ReplicaID
 
-	// These are set only from level 4.
 	Grants []lease.ReplicaID `leveltest:"zero"`
 	Holder lease.ReplicaID   `leveltest:"zero"`
 	Left   time.Duration     `leveltest:"zero"`

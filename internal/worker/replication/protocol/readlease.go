@@ -13,7 +13,7 @@ import (
 // This file has each member's part in a read lease: the writer as a holder (H1 to H3), either member as a grantor (H1, H4),
 // and a takeover's wait (H5). The writer's question rides in a round of confirmations (R1), so W4 applies to it as to any read.
 
-// A Statement is a request that has left its transaction open in the write turn. The zero value is any other request, and all of them before level 4.
+// A Statement is a request that has left its transaction open in the write turn. The zero value is any other request.
 type Statement struct {
 	Transaction uint64            // is never used again in the tenure
 	Caller      readlease.Reading // of another machine's clock

@@ -150,7 +150,7 @@ const orderFormat = 1
 // encode leaves out From, which is the receiver.
 func encode(o placement.Order) []byte {
 	b := wire.Int(wire.Fixed(wire.Bytes([]byte{orderFormat}, o.To), math.Float64bits(o.CommitsPerS)), o.Tenants)
-	if o.Follows { // only a worker at level 4 reports drawn tenants
+	if o.Follows {
 		b = wire.Bool(b, true)
 	}
 	return b

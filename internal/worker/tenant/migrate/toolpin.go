@@ -1,7 +1,5 @@
 package migrate
 
-import "paddock/internal/base/level"
-
 // A row of another tool's that matches no step may be from before the plan. Or the tool may have gone on, and run a file that
 // was edited or renamed before it became a step. So a tenant with a tool's table pins those rows, and any further one holds it.
 // The pin is its only even version tag, so that it goes wherever the content goes, and release 0.5.0 keeps it too.
@@ -47,7 +45,7 @@ func (p *Plan) pinTools(q Query, at Progress) (Progress, error) {
 
 // overruling notes which rows an operator's --has was about, if the tenant's SQL may run before its next step does.
 func (p *Plan) overruling(e evidence, at Progress) Progress {
-	if at.overruled != 0 || at.Level >= min(at.cleared, len(p.Steps)) || !level.Has(level.Fourth) {
+	if at.overruled != 0 || at.Level >= min(at.cleared, len(p.Steps)) {
 		return at
 	}
 	if _, due := p.Next(at); !due || p.holder(p.Steps[at.Level].Name, "") != "" {

@@ -7,7 +7,6 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/base/receipt"
 	"paddock/internal/base/txn"
 	"paddock/internal/base/wire"
@@ -18,7 +17,7 @@ import (
 
 // Versions 1 and 2 of the settings have earlier forms of the progress, and 1 lacks Limits.Concurrent and the usage. Those before 4 lack the notes,
 // those before 5 the membership and the expiry, and those before 6 Limits.NotConcurrent.
-// Version 7 has the form of 6, and stands for Limits.QuotedStrings, which only the fourth level can set.
+// Version 7 has the form of 6, and stands for Limits.QuotedStrings.
 // It proves no level, since one flipped bit gives it, and a head in a bucket has no checksum.
 // From that level too, withRevoked and the revoked subjects may come before the version.
 const format, quotingFormat, withRevoked = 6, 7, 8
@@ -135,9 +134,7 @@ func readRevoked(r *wire.Reader) (Settings, error) {
 		return Settings{}, err
 	}
 	s, err := Read(rest)
-	if s.Revoked = revoked; err == nil { // only now, since these may be a hash: see deleted.Emptied
-		level.Saw(level.Fourth)
-	}
+	s.Revoked = revoked
 	return s, err
 }
 

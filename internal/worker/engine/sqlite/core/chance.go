@@ -52,12 +52,9 @@ func (m *machine) now() time.Time {
 	return time.Now()
 }
 
-// SetZone chooses the one that the date functions' modifiers localtime and utc go by.
-func (c *Conn) SetZone(zone *time.Location) { c.m.zone = zone }
-
-// localTime stands for C's localtime_r, which would ask the host.
+// localTime stands for C's localtime_r, which would ask the host, and so change when a tenant moves.
 func (m *machine) localTime(seconds, out int32) int32 {
-	_storetime_r(m.memory[uint32(out):], time.Unix(m.get64(seconds), 0).In(m.zone))
+	_storetime_r(m.memory[uint32(out):], time.Unix(m.get64(seconds), 0).UTC())
 	return out
 }
 

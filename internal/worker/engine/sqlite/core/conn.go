@@ -11,7 +11,6 @@ package core
 
 import (
 	"strings"
-	"time"
 )
 
 //go:generate go run ./gen
@@ -86,7 +85,7 @@ type Conn struct{ m machine }
 func Open(host Host) (*Conn, error) {
 	c := &Conn{}
 	m := &c.m
-	m.host, m.zone = host, time.UTC
+	m.host = host
 	m.parsed = m.newParse()
 	if err := m.start(); err != nil {
 		return nil, err

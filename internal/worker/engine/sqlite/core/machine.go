@@ -4,7 +4,6 @@ import (
 	_ "embed"
 	"encoding/binary"
 	"errors"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -33,7 +32,6 @@ type machine struct {
 	files  []File
 	habits sqlitefile.Habits
 	stamp  uint32
-	zone   *time.Location
 	doubts Doubts
 
 	catalog  *Catalog  // of the current database; nil if SQLite reads the schema itself
