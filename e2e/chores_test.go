@@ -128,50 +128,6 @@ func TestOnS3AllWorkersExpireHistoryAndKeepTagsAndHoldsThoughSomeAreKilled(t *te
 	s.sqlAt(s.AdminToken, "t0@txid-2", sumOfLines).gives("1")
 }
 
-func TestOnS3ALeaseOfTheEarlierReleaseIsFoundBeforeAndAfterTheUpgrade(t *testing.T) {
-	devtest.Long(t)
-	t.Parallel()
-	s := startSite(t, devcluster.Config{
-		Binary: *earlierProgram, Storage: s3test.Location(s3test.Start(t), "books"), Coordinators: 1,
-		Prepare: func(n *devcluster.Node) {
-			n.Env = append(append(n.Env, s3test.Env...), "PADDOCK_POSE_AS="+poseAsEarlier())
-		},
-	})
-	roll := func(program, pose string) {
-		for _, n := range s.Nodes {
-			s.install(program, n)
-			s.restartAs(pose, n)
-			s.must(s.WaitReady(t.Context()))
-			s.awaitStatus(true, "")
-		}
-	}
-	place := t.TempDir()
-	s.create("open", "")
-	roll("", "0")
-	s.admin("GET /v1/backup/changes?place=1&snapshot=", "").refused(api.Conflict)
-	s.terminal().Prints("has 1 tenants", "backup run", place)
-	roll(*earlierProgram, poseAsEarlier())
-	s.sql(s.create("later", ""), "CREATE TABLE t(x)").gives("")
-
-	s.install("", s.Nodes...)
-	s.restartAs("0", s.Role(api.RoleCoordinator)...)
-	for _, n := range s.Role(api.RoleWorker) {
-		n.Env = append(n.Env, "PADDOCK_POSE_AS=0")
-	}
-	s.unmountWorkers()
-	s.awaitStatus(false, "storage their heads: later.")
-	s.finishUpgrade()
-	s.soon("the lists are complete", func() bool {
-		changes := s.changesSince("first", "first")
-		if changes.Complete && !slices.Contains(changes.Tenants, "later") {
-			t.Fatalf("the changes are %+v", changes)
-		}
-		return changes.Complete
-	})
-	s.unmountWorkers()
-	s.awaitStatus(false, "storage their heads: later.")
-}
-
 func TestOnS3NoCursorOutlastsAnOldCopyOfTheBucket(t *testing.T) {
 	devtest.Long(t)
 	t.Parallel()

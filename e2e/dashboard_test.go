@@ -65,10 +65,3 @@ func TestDashboardOfTagsKeysAndStores(t *testing.T) {
 	}
 	browse(s, "features.test.js", "DASHBOARD_KMS="+aws.URL("books"))
 }
-
-func TestDashboardBeforeAnUpgradeIsFinished(t *testing.T) {
-	browse := needBrowser(t)
-	s := startSite(t, devcluster.Config{Coordinators: 1, Workers: 2, Prepare: func(n *devcluster.Node) { n.Env = append(n.Env, "PADDOCK_POSE_AS=-1") }})
-	s.create("acme", "")
-	browse(s, "level.test.js")
-}

@@ -481,12 +481,3 @@ func shredAndRestore(s vaultSite, place, keyPlace string) {
 		next.Kill()
 	}
 }
-
-func TestEncryptionWaitsForTheFourthLevel(t *testing.T) {
-	t.Parallel()
-	s := startSite(t, devcluster.Config{Coordinators: 1, Workers: 1, Prepare: func(n *devcluster.Node) { n.Env = append(n.Env, "PADDOCK_POSE_AS=-1") }})
-	s.create("acme", "")
-	for _, line := range []string{"group encrypt default --kms file:///none", "tenant key set acme file:///none", "tenant shred acme"} {
-		s.terminal().Fails("needs level 4", line)
-	}
-}

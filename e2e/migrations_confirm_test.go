@@ -156,19 +156,6 @@ func TestAStoreThatAcceptsALossGivesNoMigrationUntilItIsConfirmed(t *testing.T) 
 	s.amendsCentsAgain(s.terminal())
 }
 
-func TestALossOfStoresFromBeforeAnUpgradeNeedsNoConfirmation(t *testing.T) {
-	devtest.Long(t)
-	t.Parallel()
-	s := startSite(t, devcluster.Config{Coordinators: 1, Prepare: func(n *devcluster.Node) { n.Env = append(n.Env, "PADDOCK_POSE_AS=-1") }})
-	s.withWrongCents()
-	s.acceptLossAtAStore()
-	s.restartAs("0", s.Nodes...)
-	s.must(s.WaitReady(t.Context()))
-	s.awaitStatus(true, "")
-	s.finishUpgrade()
-	s.sql(s.token("cold", ""), writeCents, readCents).gives("7000 500")
-}
-
 func TestARestoredClusterGivesNoMigrationUntilItIsConfirmed(t *testing.T) {
 	devtest.Long(t)
 	t.Parallel()

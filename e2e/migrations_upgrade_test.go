@@ -13,37 +13,6 @@ import (
 	"paddock/internal/deploy/devcluster/devtest"
 )
 
-// The earlier release took a first migration that creates a table for proof that no tenant has it.
-func TestAnEarlierPlanAsksAboutTablesOnceTheUpgradeIsFinished(t *testing.T) {
-	if *earlierProgram == "" {
-		t.Skip("it needs -earlier")
-	}
-	s := startSite(t, devcluster.Config{Binary: *earlierProgram, Coordinators: 1})
-	const rebuild = "CREATE TABLE n AS SELECT x * 100 x FROM t"
-	const read = "SELECT x FROM t"
-	cli, loaded, fresh := s.terminal(), s.create("loaded", ""), s.create("fresh", "")
-	s.sql(loaded, "CREATE TABLE t AS SELECT 700 x").gives("")
-	s.sql(fresh, "CREATE TABLE t AS SELECT 7 x").gives("")
-	cli.Prints("", "tenant sleep loaded")
-	cli.Prints("", "tenant sleep fresh")
-	cli.With(rebuild).Prints("", "migrate add - --name 1_cents")
-	cli.With("DROP TABLE t; ALTER TABLE n RENAME TO t").Prints("", "migrate add - --name 2_swap")
-	cli.With(rebuild+" -- again").Fails("earlier release", "migrate amend 1_cents -")
-
-	s.install("", s.Nodes...)
-	s.restartAs("0", s.Nodes...)
-	s.must(s.WaitReady(t.Context()))
-	s.finishUpgrade()
-	s.sql(loaded, read).gives("700")
-	s.sql(loaded, "INSERT INTO t VALUES (1)").refused(api.Conflict)
-	cli.Prints("", "migrate release loaded --has 2_swap")
-	s.sql(fresh, read).gives("7")
-	cli.With(rebuild).Prints("", "migrate add - --name 1_cents --has none")
-	for _, token := range []string{loaded, fresh} {
-		s.sql(token, read).gives("700")
-	}
-}
-
 // A worker of 0.5.0 amends without looking for tenants that took the migration, and refuses fields that it doesn't know.
 func TestTheCommandLetsNoEarlierWorkerAmend(t *testing.T) {
 	t.Parallel()

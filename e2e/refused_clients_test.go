@@ -223,33 +223,6 @@ func TestAnAllowedClientStaysAllowedInARestoredCluster(t *testing.T) {
 	app.run(nativeRead, lifts("libsql"))
 }
 
-func TestAnUpgradeIsNotFinishedUnderAClientThatItWouldRefuse(t *testing.T) {
-	t.Parallel()
-	s := startQuerySite(t, devcluster.Config{Prepare: func(n *devcluster.Node) { n.Env = append(n.Env, "PADDOCK_POSE_AS=-1") }})
-	s.addOpen("acme", 1)
-	restart := func() {
-		s.restartAs("0", s.Nodes...)
-		s.must(s.WaitReady(t.Context()))
-	}
-	restart()
-	term, app := s.operator(), application{s.site, s.startProxy().URL + "/db/acme/", s.token("acme", "")}
-	term.Prints("`paddock upgrade finish` raises it", "upgrade status")
-	app.run(nativeRead, `[{"amount":1}]`)
-	turso := s.startReplicas(s.url(), app.token)[1:].do("open")
-	term.Fails("(?s)tenant acme.*clients allow libsql.*clients allow turso-sync", "upgrade finish")
-
-	restart()
-	term.Fails("(?s)clients allow libsql.*clients allow turso-sync", "upgrade finish")
-	term.Prints("", "clients allow libsql")
-	term.Fails("clients refuse turso-sync", "upgrade finish")
-	term.Prints("", "clients refuse turso-sync")
-	turso.fail("sync", lifts("turso-sync"))
-	term.Prints("serverless-cascades +served until upgrade finish", "clients list")
-	term.Prints("at level 4", "upgrade finish")
-	term.Prints("serverless-cascades +refused", "clients list")
-	app.run(nativeRead, `[{"amount":1}]`)
-}
-
 func TestAURLForSQLTakesNoParameters(t *testing.T) {
 	t.Parallel()
 	s := startQuerySite(t, devcluster.Config{})

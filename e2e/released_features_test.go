@@ -88,8 +88,8 @@ func (s querySite) holdsFeatures(facts releasedFacts) {
 		s.t.Errorf("the restore can be undone at txid %d, and at first at %d", got, saved.Undo)
 	}
 	s.fixed(savedFix, "acme changed 2 already; cold changed 1 already")
-	// Releases up to 0.5.0 guessed that this cold tenant lacks its group's first migration. The upgrade from 0.5.0 asks, and so does level 4.
-	if facts.Level == 3 || facts.Level < 3 && bodyOf[api.Upgrade](s.admin("GET /v1/upgrade", "")).Level == 4 {
+	// Releases up to 0.5.0 guessed that this cold tenant lacks its group's first migration. Later ones ask.
+	if facts.Level < 4 {
 		s.sql(saved.Tokens["behind"], amountsSQL).gives("1")
 		s.sql(saved.Tokens["behind"], "DELETE FROM t").refused(api.Conflict)
 		s.terminal().With("UPDATE t SET amount = amount * 10").Prints("", "migrate add - --name times-ten --group directory --has none")

@@ -155,7 +155,7 @@ func atEachLevel(t *testing.T, archive, endpoint string, test func(site, release
 
 func (s site) finishUpgrade() {
 	s.t.Helper()
-	s.operator().Prints("at level 4", "upgrade finish")
+	s.operator().Prints("at level 5", "upgrade finish")
 }
 
 func (s site) opensWhole(facts releasedFacts) {
@@ -164,8 +164,8 @@ func (s site) opensWhole(facts releasedFacts) {
 	if facts.LastAudited != "" {
 		s.awaitAudited(facts.LastAudited)
 	}
-	if got := bodyOf[api.Upgrade](s.admin("GET /v1/upgrade", "")); got.Level < max(3, facts.Level) || got.Target != 4 || len(got.Blocking) > 0 {
-		t.Fatalf("got %+v, want level %d or above, and every node able to run at level 4", got, max(3, facts.Level))
+	if got := bodyOf[api.Upgrade](s.admin("GET /v1/upgrade", "")); got.Level < max(4, facts.Level) || got.Target != 5 || len(got.Blocking) > 0 {
+		t.Fatalf("got %+v, want level %d or above, and every node able to run at level 5", got, max(4, facts.Level))
 	}
 	s.finishUpgrade()
 	// Again from storage alone, now that this version has written on top of the old one.
@@ -235,7 +235,7 @@ func startReleased(t *testing.T, archive, endpoint string) (site, releasedFacts)
 		t.Fatal(err)
 	}
 	marks, _ := filepath.Glob(filepath.Join(dir, "worker-*", "cluster", "mark"))
-	devtest.Terminal{T: t}.Prints("can now run at level 3", "upgrade offline", dir)
+	devtest.Terminal{T: t}.Prints("can now run at level 4", "upgrade offline", dir)
 	s := startSite(t, config)
 	s.AdminToken = facts.AdminToken
 	if len(marks) == 0 { // as up to release 0.2.0

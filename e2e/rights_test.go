@@ -131,14 +131,3 @@ func TestABorrowerKeepsToItsTokensRights(t *testing.T) {
 		t.Error("the transaction outlasted its subject's revocation")
 	}
 }
-
-func TestNoTokenIsNarrowBeforeTheFourthLevel(t *testing.T) {
-	t.Parallel()
-	s := startSite(t, devcluster.Config{Coordinators: 1, Prepare: func(n *devcluster.Node) { n.Env = append(n.Env, "PADDOCK_POSE_AS=-1") }})
-	s.send(s.create("acme", ""), "POST /v2/pipeline", statements(nil, "SELECT 1"), api.HeaderUser, "ann").refused(api.Conflict).has("needs level 4")
-	for _, options := range []string{`{"subject": "ann"}`, `{"no_schema": true}`, `{"allow": ["t:read"]}`} {
-		s.admin("POST /v1/tenants/acme/tokens", options).refused(api.Conflict).has("needs level 4")
-	}
-	s.admin("POST /v1/issuers", "{}").refused(api.Conflict).has("needs level 4")
-	s.admin("DELETE /v1/tenants/acme/tokens?subject=ann", "").refused(api.Conflict).has("needs level 4")
-}

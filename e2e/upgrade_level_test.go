@@ -56,7 +56,7 @@ func TestTheEarlierReleaseIsRefusedOnlyOnceTheUpgradeIsFinished(t *testing.T) {
 	insert()
 	roll("", "0", s.Nodes...)
 	s.awaitCopied()
-	term.Prints("at level 4", "upgrade finish")
+	term.Prints("at level 5", "upgrade finish")
 	insert()
 	s.awaitCopied()
 	follower.Kill()
@@ -64,7 +64,7 @@ func TestTheEarlierReleaseIsRefusedOnlyOnceTheUpgradeIsFinished(t *testing.T) {
 	s.Kill()
 	for _, name := range []string{"worker-0", "store-0", "coordinator-0"} {
 		s.install(*earlierProgram, s.Node(name))
-		s.refusesAs(poseAsEarlier(), s.Node(name), "and the cluster is at level 4. Run release 0.6.0,")
+		s.refusesAs(poseAsEarlier(), s.Node(name), "and the cluster is at level 5. Run release 0.7.0,")
 	}
 	roll("", "0", s.Nodes...)
 	s.sql(token, count).gives("4")

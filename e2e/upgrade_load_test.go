@@ -58,7 +58,7 @@ func TestEveryReaderGetsTheRowsWrittenWhileTheLevelRose(t *testing.T) {
 	follower := s.followInto(place, s.AdminToken, "1/1")
 	both := s.replicas(s.url(), token).do("open", "sync").total(rows)
 	s.awaitCopied()
-	writeDuring(func() { term.Prints("at level 4", "upgrade finish") })
+	writeDuring(func() { term.Prints("at level 5", "upgrade finish") })
 	both.do("sync").total(rows)
 	writeDuring(killWriter)
 	s.must(s.Restart(t.Context()))
@@ -72,7 +72,7 @@ func TestEveryReaderGetsTheRowsWrittenWhileTheLevelRose(t *testing.T) {
 	s.Kill()
 
 	term.Prints("", "backup check "+place)
-	s.operator("PADDOCK_POSE_AS=-1").Fails("needs level 4", "backup check "+place)
+	s.operator("PADDOCK_POSE_AS=-1").Fails("needs level 5", "backup check "+place)
 	fresh := startSite(t, devcluster.Config{Coordinators: 1})
 	fresh.AdminToken = fresh.operator().Prints("", "backup restore-cluster "+place)
 	fresh.operator().Prints(fmt.Sprint(rows), "shell acme", sound)

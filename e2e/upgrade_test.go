@@ -104,22 +104,22 @@ func TestOnlyReleasesThatFitTheLevelRun(t *testing.T) {
 	s := startSite(t, devcluster.Config{})
 	term, before, after := s.operator(), t.TempDir(), t.TempDir()
 	s.sql(s.create("acme", ""), "CREATE TABLE t(v)", "INSERT INTO t VALUES (1)")
-	term.Prints("at level 4", "upgrade finish")
+	term.Prints("at level 5", "upgrade finish")
 	term.Prints("", "backup run "+before)
 	worker := s.Node("worker-2")
-	s.refusesAs("2", worker, "too new: it runs at level 5, and the cluster is at level 4. Stop every node")
+	s.refusesAs("2", worker, "too new: it runs at level 6, and the cluster is at level 5. Stop every node")
 
 	s.restartAs("1", s.Nodes...)
 	s.must(s.WaitReady(t.Context()))
 	worker.Kill()
 	term.Fails("don't answer: worker-2", "upgrade finish")
 	s.must(s.Restart(t.Context()))
-	term.Prints("store-1 +store +\\S+ +levels 4 to 5", "upgrade status")
-	term.Prints("at level 5", "upgrade finish")
+	term.Prints("store-1 +store +\\S+ +levels 5 to 6", "upgrade status")
+	term.Prints("at level 6", "upgrade finish")
 	term.Prints("", "shell acme", "INSERT INTO t VALUES (2)")
 	s.operator("PADDOCK_POSE_AS=1").Prints("", "backup run "+after)
 
-	const tooOld = "too old: it runs at levels 3 to 4, and the cluster is at level 5. Run release next"
+	const tooOld = "too old: it runs at levels 4 to 5, and the cluster is at level 6. Run release next"
 	s.Kill() // so that nobody can tell them
 	for _, name := range []string{"worker-2", "store-2", "coordinator-2"} {
 		n := s.Node(name)
@@ -138,17 +138,17 @@ func TestOnlyReleasesThatFitTheLevelRun(t *testing.T) {
 	}
 	s.Kill()
 
-	term.Fails("needs level 5, which came with release next", "backup check "+after)
+	term.Fails("needs level 6, which came with release next", "backup check "+after)
 	fresh := startSite(t, devcluster.Config{})
 	fresh.restartAs("1", fresh.Nodes...)
 	fresh.must(fresh.WaitReady(t.Context()))
 	term = fresh.operator("PADDOCK_POSE_AS=1")
-	term.Fails("needs level 5, and the cluster is at level 4", "backup restore-cluster "+after)
-	term.Prints("at level 5", "upgrade finish")
+	term.Fails("needs level 6, and the cluster is at level 5", "backup restore-cluster "+after)
+	term.Prints("at level 6", "upgrade finish")
 	fresh.AdminToken = term.Prints("", "backup restore-cluster "+before)
 	term = fresh.operator()
 	term.Prints("1", "shell acme", "SELECT sum(v) FROM t")
-	term.Prints("at level 5", "upgrade status")
+	term.Prints("at level 6", "upgrade status")
 }
 
 func TestABackupMustFitTheLevelAsANodeMust(t *testing.T) {
@@ -166,10 +166,10 @@ func TestABackupMustFitTheLevelAsANodeMust(t *testing.T) {
 	follower.Env = append(follower.Env, "PADDOCK_POSE_AS=1")
 	s.must(follower.Start())
 	s.awaitCopied()
-	term.Prints("at level 5", "upgrade finish")
+	term.Prints("at level 6", "upgrade finish")
 	s.sql(s.create("acme", ""), "CREATE TABLE t(v)")
 	for _, how := range []string{"", " --follow", " --every 1h"} {
-		term.Fails("too old: it runs at levels 3 to 4, and the cluster is at level 5", "backup run "+place+how)
+		term.Fails("too old: it runs at levels 4 to 5, and the cluster is at level 6", "backup run "+place+how)
 	}
 	s.awaitCopied() // so none of those has taken the share
 }

@@ -61,18 +61,18 @@ func TestAFleetOfTwoReleasesRollsBackAndForwardUnderFaults(t *testing.T) {
 	inflict("kill", "store-0")
 	roll("0", "zone-b", "zone-a")
 	tr.awaitLoans()
-	term.Prints("at level 4, and no node", "upgrade status")
+	term.Prints("at level 5, and no node", "upgrade status")
 
 	roll("1", "zone-c", "zone-b", "zone-a")
 	tr.script(func() { // a worker is cut off as soon as the level has risen
-		term.Prints("every node can run at level 5", "upgrade status")
+		term.Prints("every node can run at level 6", "upgrade status")
 		_, err := tr.n.Call(t.Context(), http.MethodPost, tr.n.URLs()[0]+"/v1/upgrade/finish")
 		tr.check(err)
 		defer tr.n.Isolate("worker-1")()
 		tr.Pause(2 * time.Second)
 	})
 	inflict("kill", "worker-0")
-	term.Prints("at level 5, and no node", "upgrade status")
-	roll("2", "zone-b") // a release that has dropped the code of level 4
+	term.Prints("at level 6, and no node", "upgrade status")
+	roll("2", "zone-b") // a release that has dropped the code of level 5
 	tr.keptEveryPromise()
 }

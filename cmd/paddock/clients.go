@@ -50,13 +50,10 @@ func (conn *connection) clientsList() *cobra.Command {
 }
 
 func stateOfClient(r api.ClientRule) string {
-	switch {
-	case r.Refused:
+	if r.Refused {
 		return "refused"
-	case r.Decision == api.Allow:
-		return "allowed"
 	}
-	return "served until upgrade finish"
+	return "allowed"
 }
 
 func (conn *connection) clientsDecide(decision api.Decision, short string) *cobra.Command {

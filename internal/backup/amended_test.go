@@ -27,7 +27,7 @@ func TestAPassGoesOverTheTenantsAgainAfterAnAmendment(t *testing.T) {
 			r.ServeHTTP(w, req)
 			return
 		}
-		record, _ := json.Marshal(&cluster.Record{Level: level.Third.Stamp(), Migrations: []byte("\x01" + `{"steps":[{"name":"cents","sql":"` + sql.Load().(string) + `"}]}`)})
+		record, _ := json.Marshal(&cluster.Record{Level: level.Fourth.Stamp(), Migrations: []byte("\x01" + `{"steps":[{"name":"cents","sql":"` + sql.Load().(string) + `"}]}`)})
 		_ = json.NewEncoder(w).Encode(api.StoredCluster{Storage: "one", Record: record, Time: r.now()})
 	}))
 	defer server.Close()

@@ -288,7 +288,7 @@ func TestPruningDeletesOnlyWhatARunWrote(t *testing.T) {
 	}
 	r.mustRun()
 	r.prune()
-	if left := r.place.keys(""); len(left) != len(foreign)+1 || slices.ContainsFunc(foreign, func(key string) bool { return !slices.Contains(left, key) }) {
+	if left := r.place.keys(""); len(left) != len(foreign)+2 || slices.ContainsFunc(foreign, func(key string) bool { return !slices.Contains(left, key) }) {
 		t.Errorf("the place has %v", left)
 	}
 	r.place.objects.Store(s3.IdentityKey, []byte("a cluster's"))

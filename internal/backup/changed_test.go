@@ -14,7 +14,6 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
@@ -23,10 +22,9 @@ import (
 
 // asIfLarge has every place taken for one that is too large for a full pass each time.
 func asIfLarge(t *testing.T) {
-	own, below, alone := level.Own, fullBelow, listedAlone
-	t.Cleanup(func() { level.Own, fullBelow, listedAlone = own, below, alone })
-	level.Own, fullBelow, listedAlone = level.NewTracker(own.Range), 0, 10
-	level.Own.Learn(level.Fourth.Stamp())
+	below, alone := fullBelow, listedAlone
+	t.Cleanup(func() { fullBelow, listedAlone = below, alone })
+	fullBelow, listedAlone = 0, 10
 }
 
 // likeS3 gives tags, and leaves heads unread where it may. It counts those that it lists read.

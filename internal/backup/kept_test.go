@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"paddock/api"
-	"paddock/internal/base/level"
 	"paddock/internal/cluster"
 )
 
@@ -38,9 +37,6 @@ func TestARestoredClusterHasOnlyTheTagsThatItsCopiesStandFor(t *testing.T) {
 // Release 0.5.0 reads formats up to 3, and its prune knows nothing of legal holds.
 func TestNoEarlierReleaseCanPruneAPlaceOfTheFourthLevel(t *testing.T) {
 	const itsLast = 3
-	own := level.Own
-	t.Cleanup(func() { level.Own = own })
-	level.Own = level.NewTracker(own.Range)
 	c := newChase(t, 0)
 	formats := func() (snapshot, tip int) {
 		found, err := surveyPlace(t.Context(), c.place)
@@ -49,11 +45,6 @@ func TestNoEarlierReleaseCanPruneAPlaceOfTheFourthLevel(t *testing.T) {
 	}
 	c.commits("acme", 2)
 	c.snapshot()
-	if snapshot, tip := formats(); snapshot != itsLast || tip != itsLast {
-		t.Errorf("before the upgrade is finished, a snapshot has format %d, and a tip %d", snapshot, tip)
-	}
-
-	level.Own.Learn(level.Fourth.Stamp())
 	c.catchUp()
 	if _, tip := formats(); tip <= itsLast { // a hold reaches the place with a tip
 		t.Errorf("a tip has format %d", tip)

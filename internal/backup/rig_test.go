@@ -155,7 +155,7 @@ func (r *rig) now() time.Time { return time.Now().Round(0).Add(time.Duration(r.a
 
 func (r *rig) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	r.messages.Load()
-	var answer any = api.StoredCluster{Storage: "one", Record: []byte(`{"level":{"level":3}}`), Time: r.now()}
+	var answer any = api.StoredCluster{Storage: "one", Record: []byte(`{"level":{"level":4}}`), Time: r.now()}
 	var err error
 	switch path := strings.Split(strings.TrimPrefix(req.URL.Path, "/v1/backup/"), "/"); {
 	case path[0] == "follow" && path[1] != "cluster":

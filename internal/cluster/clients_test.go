@@ -33,8 +33,8 @@ func TestAClientsUseIsReportedUntilTheRecordHasIt(t *testing.T) {
 	r := open(t, join(t, "a", t.TempDir()), s)
 	reported := func() string { return r.node.clientUses.report()[stock.LibSQL.Name].Tenant }
 	s.stalls.Store(true)
-	if r.Refuses(stock.LibSQL, "acme") || reported() != "acme" {
-		t.Fatalf("before level 4 the use was refused, or is reported for %q", reported())
+	if !r.Refuses(stock.LibSQL, "acme") || reported() != "acme" {
+		t.Fatalf("the use was allowed, or is reported for %q", reported())
 	}
 	close(s.released)
 	for deadline := time.Now().Add(time.Minute); reported() != "" && time.Now().Before(deadline); {

@@ -216,7 +216,7 @@ func TestAReplacedNodeStartsOnlyOnceItsReplacementHasStopped(t *testing.T) {
 		start := func(dir string) (*Node, error) {
 			c := config("a", dir)
 			c.Role, c.Seeds, c.Level = role, map[string]string{"seed": seed.peers.Addr()}, level.NewTracker(level.Own.Range)
-			c.Level.Learn(level.Third.Stamp())
+			c.Level.Learn(level.Fourth.Stamp())
 			n, err := Join(c)
 			if err == nil {
 				seed.change(func() { seed.nodeTable.announced(n.member()) })
@@ -254,7 +254,7 @@ func TestAReplacedNodeDoesNotStartBesideASilentReplacement(t *testing.T) {
 	runThenFallSilent := func(dir string) error {
 		c := config("a", dir)
 		c.Seeds, c.Level = map[string]string{"seed": seed.peers.Addr()}, level.NewTracker(level.Own.Range)
-		c.Level.Learn(level.Third.Stamp())
+		c.Level.Learn(level.Fourth.Stamp())
 		n, err := Join(c)
 		if err != nil {
 			return err

@@ -10,10 +10,10 @@ import (
 )
 
 func TestNodesTradeEndingsBeforeTheUpgradeIsFinished(t *testing.T) {
-	b, err := joinAt("b", t.TempDir(), level.Third, level.Fourth)
+	b, err := joinAt("b", t.TempDir(), level.Fourth, level.Fifth)
 	must(t, err)
 	defer b.Close()
-	a, err := joinAt("a", t.TempDir(), level.Third, level.Fourth, b)
+	a, err := joinAt("a", t.TempDir(), level.Fourth, level.Fifth, b)
 	must(t, err)
 	defer a.Close()
 	want := []token.Ending{{Tenant: "acme", Epoch: 7}}

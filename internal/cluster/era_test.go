@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"paddock/internal/base/clusterid"
-	"paddock/internal/base/level"
 )
 
 func TestAnEraEndsWithItsTenantsLossAndNeverReturns(t *testing.T) {
@@ -56,14 +55,8 @@ func TestOnlyALossThatMayReachTheRecordNeedsAConfirmation(t *testing.T) {
 		"later stores":   {func(r *Record) { r.NoteStoreLosses(lossOf(1)) }, false},
 		"many tenants":   {func(r *Record) { r.AcceptLoss(make([]string, 2*maxLosses)...) }, false},
 		"removed worker": {func(r *Record) { r.NoteLoss() }, false},
-		"stores, before the upgrade": {func(r *Record) {
-			r.Level = level.Third.Stamp()
-			r.NoteStoreLosses(lossOf(0))
-			r.Level = level.Fourth.Stamp()
-			r.NoteStoreLosses(lossOf(0))
-		}, false},
 	} {
-		r := &Record{Level: level.Fourth.Stamp()}
+		r := new(Record)
 		if c.event(r); r.Unconfirmed() != c.needs {
 			t.Errorf("%s: unconfirmed is %v", name, r.Unconfirmed())
 		}

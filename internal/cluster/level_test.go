@@ -125,10 +125,10 @@ func TestARecordFromBeforeAnUpgradeGetsTheNodesLevel(t *testing.T) {
 	t.Parallel()
 	s, n := memory.New(), join(t, "a", t.TempDir())
 	r := open(t, n, s)
-	_, err := r.Update(t.Context(), func(r *Record) error { r.Level = level.Third.Stamp(); return nil })
+	_, err := r.Update(t.Context(), func(r *Record) error { r.Level = level.Fourth.Stamp(); return nil })
 	must(t, err)
-	n.Level().Learn(level.Fourth.Stamp())
-	for start := time.Now(); r.Current().Level != level.Fourth.Stamp(); time.Sleep(10 * time.Millisecond) {
+	n.Level().Learn(level.Fifth.Stamp())
+	for start := time.Now(); r.Current().Level != level.Fifth.Stamp(); time.Sleep(10 * time.Millisecond) {
 		if time.Since(start) > 30*time.Second {
 			t.Fatalf("the record has %v", r.Current().Level)
 		}

@@ -20,7 +20,7 @@ func startUnheard(t *testing.T, name, dir string, etcd ...string) (*Node, <-chan
 	c := config(name, dir)
 	c.Etcd = etcd
 	c.Seeds, c.Level = map[string]string{"down": "127.0.0.1:0"}, level.NewTracker(level.Own.Range)
-	c.Level.Learn(level.Third.Stamp())
+	c.Level.Learn(level.Fourth.Stamp())
 	n, err := Join(c)
 	must(t, err)
 	t.Cleanup(func() { n.Close() })

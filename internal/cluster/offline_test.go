@@ -68,7 +68,7 @@ func runningAt(t *testing.T, newest, at level.Level) *Node {
 
 func TestAnEarlierDirectoryIsLeftAsItIsUntilTheOperatorRaisesIt(t *testing.T) {
 	t.Parallel()
-	for at := range level.Third {
+	for at := range level.Fourth {
 		for _, role := range []Role{Worker, Store, Coordinator} {
 			c := config("a", earlierDir(t, at))
 			c.Role, c.Cluster.Adopted = role, at == 0
@@ -88,7 +88,7 @@ func TestAnEarlierDirectoryIsLeftAsItIsUntilTheOperatorRaisesIt(t *testing.T) {
 			says(t, err, "too old")
 			n, err := Join(c)
 			must(t, err)
-			if must(t, n.Close()); n.Level().Known() != level.Third {
+			if must(t, n.Close()); n.Level().Known() != level.Fourth {
 				t.Errorf("it started at level %d", n.Level().Known())
 			}
 		}
@@ -106,13 +106,13 @@ func TestAnOfflineUpgradeChangesNothingWhileTheClusterMayRun(t *testing.T) {
 		assume          bool
 	}{
 		"0.4.0":                  {addr: local.peers.Addr(), assume: true, want: "still run the earlier release: other"},
-		"0.5.0, unfinished":      {addr: runningAt(t, level.Third, level.Second).peers.Addr(), assume: true, want: "still run"},
-		"0.5.0, with no level":   {addr: runningAt(t, level.Third, 0).peers.Addr(), assume: true, want: "still run"},
+		"0.6.0, unfinished":      {addr: runningAt(t, level.Fourth, level.Third).peers.Addr(), assume: true, want: "still run"},
+		"0.6.0, with no level":   {addr: runningAt(t, level.Fourth, 0).peers.Addr(), assume: true, want: "still run"},
 		"on a given directory":   {dir: local.config.Dir, assume: true, want: "a node is running on"},
 		"another cluster's":      {dir: withView(t, savedMember{Cluster: clusterid.Draw()}), want: "belongs to the cluster"},
 		"paused":                 {addr: paused.Addr().String(), want: "--assume-stopped"},
 		"paused, said to be off": {addr: paused.Addr().String(), assume: true},
-		"raised already":         {addr: runningAt(t, level.Third, level.Third).peers.Addr()},
+		"raised already":         {addr: runningAt(t, level.Fourth, level.Fourth).peers.Addr()},
 		"stopped":                {addr: "127.0.0.1:0"},
 	} {
 		dirs := []string{earlierDir(t, level.Second, Member{Name: "other", Addr: test.addr})}
@@ -136,7 +136,7 @@ func TestAnOfflineUpgradeChangesNothingWhileTheClusterMayRun(t *testing.T) {
 
 func TestAnOfflineUpgradeLowersNoLevelAndGoesOnAfterAFailure(t *testing.T) {
 	t.Parallel()
-	c, dirs := config("tool", ""), []string{earlierDir(t, level.Fourth), earlierDir(t, level.First), earlierDir(t, 0)}
+	c, dirs := config("tool", ""), []string{earlierDir(t, level.Fifth), earlierDir(t, level.First), earlierDir(t, 0)}
 	must(t, os.MkdirAll(filepath.Join(levelFile(dirs[2]).Path, "in the way"), 0o700))
 	_, err := raiseOffline(t.Context(), c, false, dirs...)
 	says(t, err, "run this again")
@@ -148,7 +148,7 @@ func TestAnOfflineUpgradeLowersNoLevelAndGoesOnAfterAFailure(t *testing.T) {
 	}
 	_, err = raiseOffline(t.Context(), c, false, dirs...)
 	must(t, err)
-	for i, want := range []level.Level{level.Fourth, level.Third, level.Third} {
+	for i, want := range []level.Level{level.Fifth, level.Fourth, level.Fourth} {
 		if saved := new(savedLevel); levelFile(dirs[i]).Read(saved) != nil || saved.Level != want {
 			t.Errorf("directory %d is at level %d, want %d", i, saved.Level, want)
 		}
@@ -167,7 +167,7 @@ func TestOnlyARaisedWorkerRaisesTheRecord(t *testing.T) {
 		must(t, err)
 		return record.Level.Level
 	}
-	for at := range level.Third {
+	for at := range level.Fourth {
 		s, c := memory.New(), config("a", t.TempDir())
 		must(t, raiseRecord(t.Context(), s, at.Stamp(), level.First))
 		c.Cluster.Adopted = at == 0
@@ -180,7 +180,7 @@ func TestOnlyARaisedWorkerRaisesTheRecord(t *testing.T) {
 			t.Errorf("a worker on an empty directory took the record from level %d to %d", at, stored(s))
 		}
 		_, err := raiseOffline(t.Context(), c, false, c.Dir)
-		if must(t, errors.Join(err, await())); stored(s) != level.Third {
+		if must(t, errors.Join(err, await())); stored(s) != level.Fourth {
 			t.Errorf("the worker would serve with the record at level %d", stored(s))
 		}
 	}

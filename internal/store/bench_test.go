@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/storage"
 	"paddock/internal/storage/storagetest"
 	"paddock/internal/store/disk"
@@ -141,32 +140,27 @@ func BenchmarkIdleTenants(b *testing.B) {
 // BenchmarkRestart restarts a store that has b.N heads and as many files, and has missed a thousand more. It reports how soon all
 // three count again. Run it with -benchtime 100000x, and 1000000x.
 func BenchmarkRestart(b *testing.B) {
-	for _, at := range []level.Level{level.Third, level.Fourth} {
-		b.Run(fmt.Sprint("level-", at), func(b *testing.B) {
-			r := newRigAt(b, at, first)
-			r.bind()
-			r.awaitUp()
-			r.all(first, r.stop)
-			var filling sync.WaitGroup
-			for _, store := range first {
-				filling.Go(func() {
-					r.inDirectory(store, func(d *disk.Disk) { plantTenants(b, d, b.N, func(string) bool { return true }) })
-				})
-			}
-			filling.Wait()
-			r.all(first, r.start)
-			if r.awaitUp(); at >= level.Fourth {
-				r.awaitCursors(first)
-			}
-			for i := range 3 {
-				r.stop("a")
-				r.fill(i*1000, i*1000+1000)
-				began := time.Now()
-				r.start("a")
-				r.awaitUp()
-				b.ReportMetric(time.Since(began).Seconds(), fmt.Sprintf("restart%d-s", i))
-			}
+	r := newRig(b, first)
+	r.bind()
+	r.awaitUp()
+	r.all(first, r.stop)
+	var filling sync.WaitGroup
+	for _, store := range first {
+		filling.Go(func() {
+			r.inDirectory(store, func(d *disk.Disk) { plantTenants(b, d, b.N, func(string) bool { return true }) })
 		})
+	}
+	filling.Wait()
+	r.all(first, r.start)
+	r.awaitUp()
+	r.awaitCursors(first)
+	for i := range 3 {
+		r.stop("a")
+		r.fill(i*1000, i*1000+1000)
+		began := time.Now()
+		r.start("a")
+		r.awaitUp()
+		b.ReportMetric(time.Since(began).Seconds(), fmt.Sprintf("restart%d-s", i))
 	}
 }
 

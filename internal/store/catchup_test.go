@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/base/voting"
 	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/storage"
@@ -224,33 +223,6 @@ func TestARestartForgetsNoDoubtAboutFiles(t *testing.T) {
 		})
 		r.stop("a")
 		r.start("a")
-	}
-}
-
-func TestALogIsKeptOnlyOnceTheLevelAllowsIt(t *testing.T) {
-	devtest.Long(t)
-	t.Parallel()
-	r := newRigAt(t, level.Third, first)
-	r.bind()
-	restart := func(from, to int) (passes int) {
-		r.stop("a")
-		r.fill(from, to)
-		r.start("a")
-		r.awaitUp()
-		r.hasAll("a", 0, to)
-		return r.fullPasses("a")
-	}
-	if passes := restart(0, 20); passes < 2 || r.report("a").Log != nil {
-		t.Errorf("at level 3 the store made %d full passes, and its log ends at %v", passes, r.report("a").Log)
-	}
-	r.losePacks("b")
-	r.start("b")
-	r.awaitUp()
-	r.hasAll("b", 0, 20)
-	r.level.Learn(level.Fourth.Stamp())
-	r.awaitCursors(first)
-	if passes := restart(20, 40); passes > 0 {
-		t.Errorf("at level 4 the store made %d full passes", passes)
 	}
 }
 

@@ -50,11 +50,9 @@ type rig struct {
 	registries map[string]*prometheus.Registry
 }
 
-func newRig(t testing.TB, groups ...[]string) *rig { return newRigAt(t, level.Own.Newest, groups...) }
-
-func newRigAt(t testing.TB, at level.Level, groups ...[]string) *rig {
+func newRig(t testing.TB, groups ...[]string) *rig {
 	r := &rig{TB: t, level: level.NewTracker(level.Own.Range), groups: groups, atOnce: 256, dir: t.TempDir(), network: peertest.New(t), addrs: map[string]string{}, stops: map[string]func() error{}}
-	r.level.Learn(at.Stamp())
+	r.level.Learn(level.Own.Newest.Stamp())
 	r.registries, r.cleanStops = map[string]*prometheus.Registry{}, map[string]func() error{}
 	for _, name := range slices.Concat(groups...) {
 		r.start(name)

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"paddock/internal/base/health"
-	"paddock/internal/base/level"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
+	"paddock/internal/store/slots"
 )
 
 func TestAMarkGoesOnceItIsOldAndBothPeersAreWell(t *testing.T) {
@@ -20,8 +20,10 @@ func TestAMarkGoesOnceItIsOldAndBothPeersAreWell(t *testing.T) {
 	old, recent := disk.FileKey("t", "1-old"), disk.FileKey("t", "1-recent")
 	d.DeleteFile(old, time.Now().Add(-2*markLife).Unix())
 	d.DeleteFile(recent, 0)
+	alone := &heads{table: new(table)}
+	alone.table.place.Store(&place{Map: new(slots.Map)})
 	table := health.New("a", nil)
-	n := &node{Config: Config{markLife: markLife, Level: level.NewTracker(level.Own.Range)}, ctx: t.Context(), disk: d, links: []*link{newLink(0, "b", table), newLink(1, "c", table)}}
+	n := &node{heads: alone, Config: Config{markLife: markLife}, ctx: t.Context(), disk: d, links: []*link{newLink(0, "b", table), newLink(1, "c", table)}}
 	n.links[0].latest.Store(&report{})
 	for _, step := range []struct {
 		peer *report

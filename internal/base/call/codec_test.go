@@ -8,7 +8,6 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/base/readlease"
 	"paddock/internal/base/receipt"
 )
@@ -38,7 +37,7 @@ func FuzzRequest(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if !level.Has(level.Fourth) || !first.Clock.Known() {
+		if !first.Clock.Known() {
 			first.Clock = readlease.Reading{}
 		}
 		second, err := decodeRequest(append(first.AppendHeader(nil), first.Body...))
@@ -48,15 +47,10 @@ func FuzzRequest(f *testing.F) {
 	})
 }
 
-func TestACallersClockTravelsOnlyFromLevel4(t *testing.T) {
-	defer func(own *level.Tracker) { level.Own = own }(level.Own)
-	level.Own = level.NewTracker(level.Range{Oldest: level.Third, Newest: level.Fourth})
+func TestACallersClockTravels(t *testing.T) {
 	sent := &Request{Tenant: "acme", Clock: readlease.Reading{Clock: readlease.Clock{Machine: 1, Process: 2}, Millis: 3}}
-	for _, want := range []readlease.Reading{{}, sent.Clock} {
-		if got, err := decodeRequest(sent.AppendHeader(nil)); err != nil || got.Clock != want {
-			t.Errorf("at level %d it arrived as %v, %v", level.Own.Now(), got.Clock, err)
-		}
-		level.Own.Learn(level.Fourth.Stamp())
+	if got, err := decodeRequest(sent.AppendHeader(nil)); err != nil || got.Clock != sent.Clock {
+		t.Errorf("it arrived as %v, %v", got.Clock, err)
 	}
 }
 

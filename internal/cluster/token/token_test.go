@@ -51,6 +51,9 @@ func TestClaimsComeBack(t *testing.T) {
 	a := authority(&Ring{})
 	for _, want := range []Claims{acme, {Monitor: true}, {Tenant: "b", Grant: call.Grant{Rebuilds: true}}, {Tenant: "b", Expires: time.Now().Unix() + 3600}} {
 		want.Source = call.Source{Kind: call.SigningKey, Expires: want.Expires}
+		if want.Monitor {
+			want.Source.Token = "monitoring"
+		}
 		if got, err := a.Check(t.Context(), []byte(issue(t, a, 0, want))); err != nil || got != want {
 			t.Errorf("got %+v, %v; want %+v", got, err, want)
 		}

@@ -128,7 +128,7 @@ func (w *world) fill(cold int, open ...string) {
 func TestListsCountOnlyAfterAPassInTheirEra(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.fill(300, "old")
-		w.era.Store(-1)
+		w.with(func() { w.unread["cold-7"] = true })
 		p := w.start("w0")
 		expect := func(trusted bool, want ...string) {
 			w.Helper()
@@ -137,11 +137,6 @@ func TestListsCountOnlyAfterAPassInTheirEra(t *testing.T) {
 				w.Fatalf("%d reads found %v", reads, got)
 			}
 		}
-		time.Sleep(time.Hour)
-		expect(false, "old")
-
-		w.with(func() { w.unread["cold-7"] = true })
-		w.era.Store(0)
 		time.Sleep(4 * time.Second)
 		p.kill() // in the middle of the pass
 		p = w.start("w0")

@@ -12,7 +12,6 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/base/loan"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/peer/peertest"
@@ -29,11 +28,6 @@ import (
 )
 
 const tenant = "acme"
-
-func TestMain(m *testing.M) {
-	level.Own.Learn(level.Fourth.Stamp())
-	m.Run()
-}
 
 // A rig has a borrower with a copy of an empty tenant, and in place of its router that tenant's writer.
 type rig struct {

@@ -9,17 +9,12 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"paddock/internal/base/level"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/peer/peertest"
 )
 
 // fleet returns the chore as the first of three workers has it. Only those that are named run.
-func fleet(t *testing.T, at level.Level, cfg Config, do func(ctx context.Context, worker, piece string) error, running ...string) (first *Chore) {
-	own := level.Own
-	t.Cleanup(func() { level.Own = own })
-	level.Own = level.NewTracker(own.Range)
-	level.Own.Learn(at.Stamp())
+func fleet(t *testing.T, cfg Config, do func(ctx context.Context, worker, piece string) error, running ...string) (first *Chore) {
 	network := peertest.New(t)
 	for i, worker := range running {
 		cfg.Do = func(ctx context.Context, piece []byte) ([]byte, error) {
@@ -59,7 +54,7 @@ func run(t *testing.T, ch *Chore, pieces int) (results map[string]int, failures 
 func TestEveryWorkerDoesItsPartWithinTheLimits(t *testing.T) {
 	var running, most atomic.Int32
 	full, once := make(chan struct{}), sync.Once{}
-	ch := fleet(t, level.Fourth, Config{Each: pace.Fixed(4), AtOnce: 9}, func(context.Context, string, string) error {
+	ch := fleet(t, Config{Each: pace.Fixed(4), AtOnce: 9}, func(context.Context, string, string) error {
 		defer running.Add(-1)
 		if n := running.Add(1); n == 9 {
 			once.Do(func() { close(full) })
@@ -78,7 +73,7 @@ func TestEveryWorkerDoesItsPartWithinTheLimits(t *testing.T) {
 func TestAWorkerThatHangsHoldsUpOnlyItsOwnPieces(t *testing.T) {
 	var others atomic.Int32
 	free := make(chan struct{})
-	ch := fleet(t, level.Fourth, Config{Each: pace.Fixed(2), AtOnce: 100}, func(_ context.Context, worker, _ string) error {
+	ch := fleet(t, Config{Each: pace.Fixed(2), AtOnce: 100}, func(_ context.Context, worker, _ string) error {
 		if worker == "b" {
 			<-free
 		} else if others.Add(1) == 97 {
@@ -92,7 +87,7 @@ func TestAWorkerThatHangsHoldsUpOnlyItsOwnPieces(t *testing.T) {
 }
 
 func TestAPiecesErrorIsToldFromAWorkersAbsence(t *testing.T) {
-	ch := fleet(t, level.Fourth, Config{Each: pace.Fixed(2), AtOnce: 100}, func(context.Context, string, string) error {
+	ch := fleet(t, Config{Each: pace.Fixed(2), AtOnce: 100}, func(context.Context, string, string) error {
 		return errors.New("it is damaged")
 	}, "a", "b")
 	_, failures := run(t, ch, 100)
@@ -110,7 +105,7 @@ func TestAPieceStopsWithWhoeverHandedItOut(t *testing.T) {
 	var began, ended sync.WaitGroup
 	began.Add(3)
 	ended.Add(6)
-	ch := fleet(t, level.Fourth, Config{Each: pace.Fixed(1), AtOnce: 3}, func(ctx context.Context, _, _ string) error {
+	ch := fleet(t, Config{Each: pace.Fixed(1), AtOnce: 3}, func(ctx context.Context, _, _ string) error {
 		defer ended.Done()
 		began.Done()
 		<-ctx.Done()
@@ -127,12 +122,5 @@ func TestAPieceStopsWithWhoeverHandedItOut(t *testing.T) {
 	ended.Wait()
 	if err := ch.Go(ctx, nil, nil); !errors.Is(err, context.Canceled) {
 		t.Errorf("a further piece got %v", err)
-	}
-}
-
-func TestNoWorkerIsAskedBeforeAllKnowTheCall(t *testing.T) {
-	ch := fleet(t, level.Third, Config{Each: pace.Fixed(2), AtOnce: 100}, func(context.Context, string, string) error { return nil }, "a", "b", "c")
-	if results, failures := run(t, ch, 50); results["a"] != 50 {
-		t.Errorf("the pieces went to %v: %v", results, failures)
 	}
 }

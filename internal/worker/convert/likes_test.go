@@ -1,13 +1,13 @@
 package convert_test
 
 import (
+	"bytes"
 	"errors"
 	"strings"
 	"testing"
 
 	"paddock/api"
-	"paddock/internal/base/level"
-	"paddock/internal/base/level/leveltest"
+	"paddock/internal/worker/convert"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/engine/sqlite/core"
 	"paddock/internal/worker/pages/sqlitefile"
@@ -18,9 +18,13 @@ const (
 	loans    = "CREATE TABLE t(kind TEXT, n); CREATE UNIQUE INDEX loans ON t(n, kind) WHERE kind LIKE 'loan%';"
 )
 
+// heedingCase returns a file whose script ran with case_sensitive_like on, as releases up to 0.5.0 allowed.
+func heedingCase(t *testing.T, e convert.Converter, stamp uint32, script string) []byte {
+	const like, glob = "LIKE 'loan%'", "GLOB 'loan*'"
+	return bytes.ReplaceAll(writtenBy(t, e, stamp, strings.ReplaceAll(script, like, glob)), []byte(glob), []byte(like))
+}
+
 func TestNoStreamKeepsAnIndexByAnotherLike(t *testing.T) {
-	leveltest.AtOldest(t)
-	level.Saw(level.Fourth)
 	tn := newTenant(t, newConverter(t), loans+"INSERT INTO t VALUES ('LOAN-1', 1)")
 	s := tn.stream().script(heedCase)
 	for _, sql := range []string{"INSERT INTO t VALUES ('LOAN-1', 1)", "DELETE FROM t", "REINDEX", "SELECT n FROM t WHERE kind LIKE 'loan%'"} {
@@ -35,8 +39,6 @@ func TestNoStreamKeepsAnIndexByAnotherLike(t *testing.T) {
 }
 
 func TestNoStreamKeepsATemporaryIndexByAnotherLike(t *testing.T) {
-	leveltest.AtOldest(t)
-	level.Saw(level.Fourth)
 	s := newTenant(t, newConverter(t), "CREATE TABLE other(a)").stream()
 	s.script(strings.Replace(loans, "TABLE", "TEMP TABLE", 1) + "INSERT INTO t VALUES ('LOAN-1', 1);" + heedCase)
 	s.want("INSERT INTO t VALUES ('LOAN-1', 1)", "SQLITE_MISUSE")
@@ -45,8 +47,6 @@ func TestNoStreamKeepsATemporaryIndexByAnotherLike(t *testing.T) {
 }
 
 func TestOnlyALikeThatIsStoredRulesOutTheSetting(t *testing.T) {
-	leveltest.AtOldest(t)
-	level.Saw(level.Fourth)
 	e := newConverter(t)
 	for sql, want := range map[string]string{
 		"CREATE INDEX i ON t(a) WHERE a NOT LIKE 'x%'":                      "SQLITE_MISUSE",
@@ -67,19 +67,17 @@ func TestOnlyALikeThatIsStoredRulesOutTheSetting(t *testing.T) {
 	}
 }
 
-func TestAnIndexWithLikeIsRepairedOnceMoreAtTheFourthLevel(t *testing.T) {
+func TestAnIndexWithLikeThatAnEarlierReleaseCheckedIsRepairedOnceMore(t *testing.T) {
 	for name, schema := range map[string]string{
 		"its condition":    loans,
 		"its key":          "CREATE TABLE t(kind TEXT, n); CREATE INDEX loans ON t(n, kind LIKE 'loan%');",
 		"a virtual column": "CREATE TABLE t(kind TEXT, n, loan AS (kind LIKE 'loan%'), UNIQUE (loan, n));",
 	} {
 		t.Run(name, func(t *testing.T) {
-			leveltest.AtOldest(t)
 			e := newConverter(t)
-			const script = heedCase + "INSERT INTO t VALUES ('LOAN-1', 1), ('LOAN-2', 2); DELETE FROM t WHERE n = 2"
-			tn, steady := newTenant(t, e, schema+script), newTenant(t, e, "CREATE TABLE t(kind, n); CREATE INDEX i ON t(lower(kind));"+script)
-			file := tn.file(t)
-			level.Saw(level.Fourth)
+			const script = "INSERT INTO t VALUES ('LOAN-1', 1), ('LOAN-2', 2); DELETE FROM t WHERE n = 2"
+			file := heedingCase(t, e, core.CheckedStamp, schema+script)
+			tn, steady := tenantWith(t, e, file), tenantWith(t, e, writtenBy(t, e, core.CheckedStamp, "CREATE TABLE t(kind, n); CREATE INDEX i ON t(lower(kind));"+script))
 			steady.stream().want("SELECT n FROM t", "1")
 			if _, err := tn.stream().try(execute("SELECT n FROM t")); !errors.Is(err, engine.ErrStaleIndexes) {
 				t.Fatalf("before the repair: %v", err)
@@ -94,36 +92,16 @@ func TestAnIndexWithLikeIsRepairedOnceMoreAtTheFourthLevel(t *testing.T) {
 	}
 }
 
-func TestATransactionFromBeforeTheFourthLevelCommitsAndIsRepaired(t *testing.T) {
-	const insert = "INSERT INTO t VALUES ('LOAN-1', 1);"
-	for name, test := range map[string]struct{ schema, before, after string }{
-		"it has only begun": {strings.Replace(loans, "UNIQUE ", "", 1), "BEGIN", insert},
-		"it has written":    {loans, heedCase + "BEGIN;" + insert, ""},
-		"it made the index": {"CREATE TABLE other(a)", heedCase + "BEGIN;" + loans + insert, ""},
-	} {
-		t.Run(name, func(t *testing.T) {
-			leveltest.AtOldest(t)
-			tn := newTenant(t, newConverter(t), test.schema)
-			s := tn.stream().script(test.before)
-			level.Saw(level.Fourth)
-			s.script(test.after + "COMMIT")
-			tn.repaired(t).want("SELECT n, integrity_check = 'ok' FROM t, pragma_integrity_check WHERE n = 1 AND kind LIKE 'loan%'", "1,1")
-		})
-	}
-}
-
 // A release that computed pow otherwise has left a row out, or put another value in, and the other setting would explain each.
 func TestNoSettingOfLikeHidesAWrongEntry(t *testing.T) {
-	leveltest.AtOldest(t)
 	e := newConverter(t)
 	var files []string
 	for _, index := range []string{"(n) WHERE kind LIKE 'loan%' AND n * 10 > 20", "(n * 10) WHERE kind LIKE 'loan%'", "(n * 10, kind LIKE 'loan%')"} {
-		for _, setting := range []string{"", heedCase} {
-			file := writtenBy(t, e, core.UnsettledStamp, setting+"CREATE TABLE t(kind, n); CREATE INDEX i ON t"+index+"; INSERT INTO t VALUES ('LOAN-1', 2), ('loan-2', 3)")
+		for _, write := range []func(*testing.T, convert.Converter, uint32, string) []byte{writtenBy, heedingCase} {
+			file := write(t, e, core.UnsettledStamp, "CREATE TABLE t(kind, n); CREATE INDEX i ON t"+index+"; INSERT INTO t VALUES ('LOAN-1', 2), ('loan-2', 3)")
 			files = append(files, strings.Replace(string(file), "* 10", "* 11", 1))
 		}
 	}
-	level.Saw(level.Fourth)
 	for _, file := range files {
 		for _, s := range upgradedAndImported(t, e, []byte(file)) {
 			s.want("SELECT count(*), min(integrity_check = 'ok') FROM t, pragma_integrity_check WHERE kind LIKE 'loan%' AND n * 11 > 20", "2,1")
@@ -132,38 +110,13 @@ func TestNoSettingOfLikeHidesAWrongEntry(t *testing.T) {
 }
 
 func TestDuplicatesThatTheSettingLetInAreKeptAndStopWrites(t *testing.T) {
-	leveltest.AtOldest(t)
 	e := newConverter(t)
-	tn := newTenant(t, e, loans+heedCase+"INSERT INTO t VALUES ('LOAN-1', 1), ('LOAN-1', 1)")
-	file := tn.file(t)
-	level.Saw(level.Fourth)
-	s := tn.repaired(t)
+	file := heedingCase(t, e, core.CheckedStamp, loans+"INSERT INTO t VALUES ('LOAN-1', 1), ('LOAN-1', 1)")
+	s := tenantWith(t, e, file).repaired(t)
 	s.want("SELECT count(*) FROM t WHERE kind LIKE 'loan%' AND n = 1", "2")
 	s.want("INSERT INTO t VALUES ('LOAN-1', 1)", "SQLITE_CONSTRAINT")
 	if _, err := adopted(t, e, file, 0); api.CodeOf(err) != api.BadDatabase || !strings.Contains(err.Error(), "GLOB") {
 		t.Errorf("its import: %v", err)
-	}
-}
-
-func TestATransactionFromBeforeTheFourthLevelVouchesForNoIndex(t *testing.T) {
-	leveltest.AtOldest(t)
-	tn := newTenant(t, newConverter(t), "")
-	s := tn.stream().script(heedCase + "BEGIN;" + loans + "INSERT INTO t VALUES ('LOAN-1', 1)")
-	level.Saw(level.Fourth)
-	s.want("INSERT INTO t VALUES ('LOAN-2', 1)", "SQLITE_MISUSE")
-	s.script("COMMIT")
-	tn.repaired(t).want("SELECT count(*) FROM t INDEXED BY loans WHERE kind LIKE 'loan%'", "1")
-}
-
-func TestTheThirdLevelWritesOnlyItsOwnStamp(t *testing.T) {
-	leveltest.AtOldest(t)
-	e := newConverter(t)
-	for _, s := range upgradedAndImported(t, e, writtenBy(t, e, core.RecheckedStamp, loans)) {
-		s.script(heedCase + "INSERT INTO t VALUES ('LOAN-1', 1)")
-		equal(t, (*sqlitefile.Header)(s.tn.file(t)).Stamp(), core.CheckedStamp)
-	}
-	if level.Has(level.Fourth) {
-		t.Error("a file has raised the level")
 	}
 }
 

@@ -8,15 +8,11 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/fsutil"
-	"paddock/internal/base/level"
-	"paddock/internal/base/level/leveltest"
 	"paddock/internal/worker/engine/sqlite/core"
 	"paddock/internal/worker/pages/sqlitefile"
 )
 
 func TestAnImportTakesNoProgramsOwnFunctionForDjangos(t *testing.T) {
-	leveltest.AtOldest(t)
-	level.Saw(level.Fourth)
 	e := newConverter(t)
 	upload := func(content []byte) (*fsutil.TempFile, int64) {
 		file, err := fsutil.CreateTemp(t.TempDir(), "upload")
@@ -56,8 +52,6 @@ func TestAnImportTakesNoProgramsOwnFunctionForDjangos(t *testing.T) {
 }
 
 func TestAnEarlierTenantTakesNoProgramsOwnFunctionForDjangos(t *testing.T) {
-	leveltest.AtOldest(t)
-	level.Saw(level.Fourth)
 	e := newConverter(t)
 	const trigger = "CREATE TRIGGER seal AFTER INSERT ON t BEGIN UPDATE t SET a = md5(a); END;"
 	const schema = "CREATE TABLE t(a); CREATE TABLE u(a); CREATE VIEW v AS SELECT var_pop(1), 1 FROM u;" + trigger

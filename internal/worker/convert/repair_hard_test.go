@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"paddock/api"
-	"paddock/internal/base/room"
 	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/engine/sqlite/core"
@@ -38,27 +37,15 @@ func TestASearchIndexOrAKeyIsRepairedOverSeveralCommits(t *testing.T) {
 
 func TestNoOtherFaultHidesAWrongIndex(t *testing.T) {
 	e := newConverter(t)
-	const (
-		failing = "; INSERT INTO t VALUES (9), (10), (100), (200); ALTER TABLE t ADD memo TEXT AS ((n || 'x') ->> 'memo')"
-		mixed   = "; INSERT INTO t VALUES (1, 'inv'); PRAGMA case_sensitive_like = ON; INSERT INTO t VALUES (2, 'inv'), (3, 'INV')"
-	)
+	const failing = "; INSERT INTO t VALUES (9), (10), (100), (200); ALTER TABLE t ADD memo TEXT AS ((n || 'x') ->> 'memo')"
 	for name, c := range map[string]struct{ script, was, is, find, dropped string }{
 		"its order":       {"CREATE TABLE t(n TEXT COLLATE rtrim UNIQUE)" + failing, "rtrim", "uint ", "n = '9'", ""},
 		"a key's order":   {"CREATE TABLE t(n TEXT COLLATE rtrim PRIMARY KEY) WITHOUT ROWID" + failing, "rtrim", "uint ", "n = '9'", ""},
 		"its own failure": {"CREATE TABLE t(n); CREATE INDEX i ON t(trim(n)); INSERT INTO t VALUES ('{'), ('[ 1]')", "trim(", "json(", "rowid = 2 AND json(n) = '[1]'", "i"},
-		"another's LIKE": {
-			"CREATE TABLE t(n, ref); CREATE INDEX a ON t(n) WHERE ref LIKE 'INV%'; CREATE INDEX i ON t((n > 2) * 10); CREATE INDEX z ON t(n) WHERE ref NOT LIKE 'INV%'" + mixed,
-			"* 10", "* 11", "(n > 2) * 11 = 11", "",
-		},
-		"its own LIKE": {
-			"PRAGMA case_sensitive_like = ON; CREATE TABLE t(n, ref); CREATE INDEX i ON t(n * 10, ref LIKE 'INV%')" + mixed,
-			"* 10", "* 11", "n * 11 = 33", "i",
-		},
 		"its order, beside a LIKE": {
 			"CREATE TABLE t(n TEXT COLLATE rtrim, ref); CREATE INDEX i ON t(n) WHERE ref LIKE 'inv%'; INSERT INTO t SELECT value, 'INV' FROM generate_series(1, 300)",
 			"rtrim", "uint ", "n = '9' AND ref LIKE 'inv%'", "",
 		},
-		"a LIKE that makes no difference": {"CREATE TABLE t(n, ref); CREATE INDEX i ON t(n * 10, ref LIKE '_%')" + mixed, "* 10", "* 11", "n * 11 = 33", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			sound := string(writtenBy(t, e, 3_054_001, c.script))
@@ -86,19 +73,6 @@ func TestARepairRemovesTheDigitsOfDeletedRowsFromAnIndexWithoutContent(t *testin
 		s.want("SELECT (SELECT sum(rowid) FROM s('3')), (SELECT sum(rowid) FROM s('3*')), integrity_check = 'ok' FROM pragma_integrity_check", "1,1,1")
 		s.want("SELECT count(*) = (SELECT count(*) FROM sqlite_schema WHERE sql LIKE '%prefix%') FROM s_config WHERE k = 'secure-delete' AND v", "1")
 		s.want("SELECT rowid FROM s('7')", "4") // an open bug: journal/bugs/contentless-search-index-stays-wrong.md
-	}
-}
-
-func TestAnIndexThatWasWrittenWithBothKindsOfLikeStopsNoImport(t *testing.T) {
-	e := newConverter(t)
-	file := writtenBy(t, e, core.UnsettledStamp, `CREATE TABLE t(number, amount); CREATE INDEX drafts ON t(amount) WHERE number LIKE 'draft%';
-		CREATE INDEX sizes ON t(abs(amount)) WHERE number LIKE 'draft%'; INSERT INTO t VALUES ('DRAFT-1', 5);
-		PRAGMA case_sensitive_like = ON; INSERT INTO t VALUES ('DRAFT-2', 7); CREATE TABLE z(v UNIQUE); INSERT INTO z VALUES ('final')`)
-	for _, s := range upgradedAndImported(t, e, file) {
-		s.want("INSERT INTO t VALUES ('INV-1', 9) RETURNING amount", "9")
-	}
-	if damaged := strings.Replace(string(file), "final", "other", 1); e.Check(t.Context(), strings.NewReader(damaged), int64(len(damaged))) == nil {
-		t.Error("the check overlooked another index's damage")
 	}
 }
 
@@ -162,57 +136,6 @@ func TestAKeyIsRepairedBeforeItsTablesIndexesAndKeepsItsDefaults(t *testing.T) {
 	}
 }
 
-func TestAnIndexOnLikeIsSetAsideOnlyIfNoMixOfSettingsExplainsIt(t *testing.T) {
-	e := newConverter(t)
-	const mixed = "; INSERT INTO t VALUES (9, 'inv'); PRAGMA case_sensitive_like = ON; INSERT INTO t VALUES (2, 'inv'), (30, 'INV'), (4, 'ORD')"
-	for _, c := range []struct{ index, was, is string }{
-		{"(n * 10, ref LIKE 'INV%')", "* 10", "* 11"},
-		{"(ref) WHERE ref LIKE 'INV%'", "INV%", "%NV_"},
-		{"(n) WHERE ref LIKE 'INV%' OR n + 0 = 5", "= 5", "= 4"},
-		{"(n) WHERE ref LIKE 'INV%'", "rtrim", "uint "},
-	} {
-		for _, stamp := range []uint32{3_054_001, core.UnsettledStamp} {
-			sound := string(writtenBy(t, e, stamp, "CREATE TABLE t(n TEXT COLLATE rtrim, ref); CREATE INDEX i ON t"+c.index+mixed))
-			for _, file := range []string{sound, strings.ReplaceAll(sound, c.was, c.is)} {
-				got := tenantWith(t, e, []byte(file)).repaired(t).run("SELECT min(integrity_check = 'ok') FROM pragma_integrity_check").String()
-				if repaired := got == "1"; repaired == (file == sound) {
-					t.Errorf("%+v by %d, sound: %t, repaired: %t", c, stamp, file == sound, repaired)
-				}
-			}
-		}
-	}
-}
-
-func TestAPartialIndexOnLikeIsRebuiltWithTheSettingThatChoseItsRows(t *testing.T) {
-	e := newConverter(t)
-	for _, table := range []string{"t(n, ref, v AS (n * 10))", "t(n, ref PRIMARY KEY, v AS (n * 10)) WITHOUT ROWID"} {
-		for _, term := range []string{"n * 10", "ref, v"} {
-			for _, c := range []struct{ setting, condition string }{{"OFF", "LIKE 'inv%'"}, {"ON", "NOT LIKE 'inv%'"}, {"OFF", "NOT LIKE 'inv-1'"}, {"ON", "LIKE 'INV-_'"}} {
-				for _, first := range []string{"0", "1"} { // whose entry stays right, or doesn't
-					set := "PRAGMA case_sensitive_like = " + c.setting + ";"
-					file := writtenBy(t, e, 3_054_001, set+"CREATE TABLE "+table+"; CREATE INDEX i ON t("+term+") WHERE ref "+c.condition+
-						"; INSERT INTO t VALUES ("+first+", 'INV-1'), (2, 'INV-2'), (3, 'Inv-3')")
-					for _, s := range upgradedAndImported(t, e, []byte(strings.ReplaceAll(string(file), "* 10", "* 11"))) {
-						s.script(set + "INSERT INTO t VALUES (4, 'other')")
-						s.want("SELECT min(integrity_check = 'ok') FROM pragma_integrity_check -- "+table+term+set+c.condition, "1")
-					}
-				}
-			}
-		}
-	}
-}
-
-func TestAWrongIndexOnLikeIsSetAsideIfTheDiskHasNoRoomToLearnWhy(t *testing.T) {
-	e := newConverter(t)
-	tn := tenantWith(t, e, []byte(strings.Replace(string(writtenBy(t, e, core.UnsettledStamp, `CREATE TABLE t(n, ref);
-		CREATE INDEX i ON t(ref LIKE 'INV%', printf('%d%.0000001c', n, 'x')); INSERT INTO t SELECT value, 'inv' FROM generate_series(1, 100)`)), "0000001c", "1000000c", 1)))
-	room.SetLocal(&room.Disk{Free: func() int64 { return room.FullBelow + 1<<20 }, LogBytes: 1 << 30})
-	t.Cleanup(func() { room.SetLocal(nil) })
-	unrepaired, err := tn.repair(t.Context(), tn.commit)
-	must(t, err)
-	equal(t, strings.Join(unrepaired.Dropped, " "), "i")
-}
-
 func TestARepairRemovesTheOldDigitsOfUpdatedRowsIfTheContentTells(t *testing.T) {
 	e := newConverter(t)
 	leftBy040 := func(options, indexed string) []*stream {
@@ -232,18 +155,5 @@ func TestARepairRemovesTheOldDigitsOfUpdatedRowsIfTheContentTells(t *testing.T) 
 	}
 	for _, s := range leftBy040("content = '', tokenize = trigram", "rent") {
 		s.script("INSERT INTO s(s, rowid, memo, total) SELECT 'delete', * FROM n")
-	}
-}
-
-func TestARowDeletedUnderTheOtherKindOfLikeLeavesItsIndexAndStopsNoWrite(t *testing.T) {
-	e := newConverter(t)
-	const sensitive = "PRAGMA case_sensitive_like = ON;"
-	for rows, sound := range map[string]string{"('inv')": "1", "('inv'), ('Inv')": "0"} {
-		for _, s := range upgradedAndImported(t, e, writtenBy(t, e, core.UnsettledStamp, `CREATE TABLE t(ref); CREATE INDEX i ON t(length(ref)) WHERE ref LIKE 'INV%';
-			INSERT INTO t VALUES `+rows+";"+sensitive+"INSERT INTO t VALUES ('INV'), ('iNV'); DELETE FROM t WHERE rowid = 1")) {
-			s.want("SELECT 'a' LIKE 'A'", "1")
-			s.script(sensitive + "INSERT INTO t VALUES ('INV-2')")
-			s.want("SELECT count(*) = 2 FROM t INDEXED BY i WHERE ref LIKE 'INV%'", sound)
-		}
 	}
 }

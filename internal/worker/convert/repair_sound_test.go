@@ -33,25 +33,6 @@ func TestASearchIndexShowsHowADefaultWasRead(t *testing.T) {
 	tn.repaired(t).want("SELECT length(tariff) FROM s('1 + 1')", "3")
 }
 
-func TestARepairLeavesIndexesThatCaseSensitiveLikeExplains(t *testing.T) {
-	e := newConverter(t)
-	const sensitive = "PRAGMA case_sensitive_like = ON;"
-	const script = sensitive + `CREATE TABLE t(n, ref, invoice AS (ref LIKE 'INV%')); CREATE INDEX wrong ON t(n * 10); CREATE INDEX kind ON t(invoice);
-		CREATE UNIQUE INDEX once ON t(n) WHERE ref LIKE 'INV%'; CREATE INDEX rest ON t(n) WHERE ref NOT LIKE 'INV%';
-		INSERT INTO t VALUES (0, 'INV-1'), (0, 'inv-draft'), (5, 'x');`
-	for _, file := range [][]byte{
-		writtenBy(t, e, core.UnsettledStamp, script),
-		bytes.Replace(writtenBy(t, e, core.UnsettledStamp, strings.Replace(script, "(ref LIKE 'INV%')", "(1)", 1)), []byte("n * 10"), []byte("n * 11"), 1),
-	} {
-		for _, s := range upgradedAndImported(t, e, file) {
-			s.script(sensitive + "INSERT INTO t VALUES (2, 'INV-2')")
-			s.want("SELECT integrity_check = 'ok' FROM pragma_integrity_check", "1")
-		}
-	}
-	mixed := writtenBy(t, e, core.UnsettledStamp, script+"PRAGMA case_sensitive_like = OFF; INSERT INTO t VALUES (3, 'inv-3')")
-	tenantWith(t, e, mixed).repaired(t).want("SELECT count(*) FROM sqlite_schema WHERE name = 'once'", "1")
-}
-
 func TestAFailingColumnNeitherCondemnsNorHidesAnIndex(t *testing.T) {
 	e := newConverter(t)
 	file := writtenBy(t, e, core.UnsettledStamp, `CREATE TABLE t(n REAL, ref TEXT UNIQUE, doc); CREATE INDEX wrong ON t(n * 10 DESC, n) WHERE n > 2;

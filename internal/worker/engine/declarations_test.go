@@ -6,13 +6,10 @@ import (
 	"strings"
 	"testing"
 
-	"paddock/internal/base/level"
-	"paddock/internal/base/level/leveltest"
 	"paddock/internal/worker/engine"
 )
 
-func TestTextThatIsNotUTF8TravelsOnlyInARequestThatAsksOnceTheLevelAllows(t *testing.T) {
-	leveltest.AtOldest(t)
+func TestTextThatIsNotUTF8TravelsOnlyInARequestThatAsks(t *testing.T) {
 	tn := newTenant(t, newEngine(t), "CREATE TABLE t AS SELECT CAST(x'ff' AS TEXT) AS a")
 	const read, send = `"SELECT a, 'b' FROM t"`, `"SELECT count(*) FROM t WHERE a = ?","args":[{"type":"text","base64":"/w"}]`
 	check := func(asks bool, statement, want string) {
@@ -24,9 +21,6 @@ func TestTextThatIsNotUTF8TravelsOnlyInARequestThatAsksOnceTheLevelAllows(t *tes
 			t.Errorf("%s gives %s, want %s", statement, got, want)
 		}
 	}
-	check(true, read, "SQLITE_MISMATCH")
-	check(true, send, "upgrade")
-	level.Saw(level.Fourth)
 	check(true, read, `[{"type":"text","base64":"/w"},{"type":"text","value":"b"}]`)
 	check(true, send, `[{"type":"integer","value":"1"}]`)
 	check(false, read, "SQLITE_MISMATCH")

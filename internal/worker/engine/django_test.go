@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"paddock/internal/base/level"
-	"paddock/internal/base/level/leveltest"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/engine/django"
 )
@@ -18,17 +16,10 @@ func isDjangos(function string) bool {
 		slices.ContainsFunc(django.Measures, func(m django.Measure) bool { return m.Name == function })
 }
 
-func TestDjangosFunctionsComeWithTheLevel(t *testing.T) {
-	leveltest.AtOldest(t)
+func TestDjangosFunctionsWorkInQueriesAndIndexes(t *testing.T) {
 	s := newTenant(t, newEngine(t), `CREATE TABLE t(at); INSERT INTO t VALUES ('2026-03-31 22:30:00')`).stream()
 	const day = `django_datetime_cast_date(at, 'Europe/Berlin', 'UTC')`
 	const python, sqlites = `SELECT 'É' REGEXP '(?i)^\w$'`, `SELECT 'É' REGEXP '^\w$'`
-	s.want(`SELECT `+day+` FROM t`, "SQLITE_ERROR")
-	s.want(`CREATE INDEX days ON t(`+day+`)`, "SQLITE_ERROR")
-	s.want(python, "SQLITE_ERROR")
-	s.want(sqlites, "0")
-
-	level.Saw(level.Fourth)
 	s.want(`SELECT `+day+` FROM t`, "2026-04-01")
 	s.script(`CREATE UNIQUE INDEX days ON t(` + day + `)`)
 	s.want(`INSERT INTO t VALUES ('2026-04-01 12:00:00')`, "SQLITE_CONSTRAINT")
@@ -40,8 +31,6 @@ func TestDjangosFunctionsComeWithTheLevel(t *testing.T) {
 }
 
 func TestDjangosFunctionsKeepTheLimits(t *testing.T) {
-	leveltest.AtOldest(t)
-	level.Saw(level.Fourth)
 	tn := newTenant(t, newEngine(t), `CREATE TABLE t(a)`)
 	tn.stream().want(`SELECT length(repeat('ab', 9e18 | 0))`, "SQLITE_TOOBIG")
 	tn.stream().want(`SELECT length(lpad('a', 9223372036854775807, 'é'))`, "SQLITE_TOOBIG")

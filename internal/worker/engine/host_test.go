@@ -5,25 +5,17 @@ import (
 	"time"
 
 	"paddock/internal/base/clock"
-	"paddock/internal/base/level"
-	"paddock/internal/base/level/leveltest"
 	"paddock/internal/worker/engine"
 )
 
-func TestLocalTimeIsUTCOnAnyHostOnceTheLevelAllows(t *testing.T) {
-	leveltest.AtOldest(t)
+func TestLocalTimeIsUTCOnAnyHost(t *testing.T) {
 	_, _ = time.Now().Zone() // which loads it
 	host := *time.Local
 	*time.Local = *time.FixedZone("ahead", 13*60*60)
 	t.Cleanup(func() { *time.Local = host })
 	const hours = "SELECT strftime('%H', at, 'localtime') + 0, strftime('%H', at, 'utc') + 0 FROM entry"
 	tn := newTenant(t, newEngine(t), "CREATE TABLE entry AS SELECT '2026-12-31 18:00:00' AS at")
-	open := tn.stream().script("BEGIN")
-	open.want(hours, "7,5")
-	level.Saw(level.Fourth)
 	tn.stream().want(hours, "18,18")
-	open.want(hours, "7,5")
-	open.script("COMMIT").want(hours, "18,18")
 }
 
 func TestNowIsTheTimeThatMachinesAgreeOn(t *testing.T) {

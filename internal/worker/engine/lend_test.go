@@ -14,7 +14,6 @@ import (
 	"pgregory.net/rapid"
 
 	"paddock/api"
-	"paddock/internal/base/level"
 	"paddock/internal/base/loan"
 	"paddock/internal/base/timing"
 	"paddock/internal/worker/engine"
@@ -440,10 +439,6 @@ func TestALateCopyOfARequestCantStandInForOneThatItsBorrowerForgot(t *testing.T)
 }
 
 func TestABatonSaysWhetherOthersWaitForItsTurn(t *testing.T) {
-	own := level.Own
-	defer func() { level.Own = own }()
-	level.Own = level.NewTracker(own.Range)
-	level.Own.Learn(level.Fourth.Stamp())
 	lending(t, notesSchema, func(t *testing.T, tn *tenant, b *borrower) {
 		awaited := func(s *stream) bool { return strings.HasPrefix(*s.baton, "+@^") }
 		first, next := lent(t, tn, b), make(chan *stream)

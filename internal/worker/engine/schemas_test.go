@@ -165,6 +165,6 @@ func TestSchemaChangeAfterFullTextWriteInOneTransaction(t *testing.T) {
 }
 
 func TestCaseSensitiveLikeSurvivesParsingTheSchemaAgain(t *testing.T) {
-	s := newTenant(t, newEngine(t), `CREATE TABLE accounts(code, revenue AS (code LIKE '4%'))`).stream()
-	s.script(`PRAGMA case_sensitive_like = ON; ALTER TABLE accounts ADD name`).want(`INSERT INTO accounts(code) VALUES ('40') RETURNING revenue`, "1")
+	s := newTenant(t, newEngine(t), `CREATE TABLE accounts(code CHECK (code NOT LIKE 'a%'))`).stream()
+	s.script(`PRAGMA case_sensitive_like = ON; ALTER TABLE accounts ADD name`).want(`INSERT INTO accounts(code) VALUES ('A0') RETURNING code`, "A0")
 }

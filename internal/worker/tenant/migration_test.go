@@ -17,7 +17,7 @@ import (
 )
 
 func step(name, sql string) migrate.Step {
-	return migrate.Step{Migration: api.Migration{Name: name, SQL: sql}}
+	return migrate.Step{Migration: api.Migration{Name: name, SQL: sql}, Digest: 1}
 }
 
 // plan puts steps in force, and waits for the open tenants.
@@ -315,7 +315,7 @@ func TestAnEarlierReleasesMigrationReadsNoNameAsText(t *testing.T) {
 	f.create("open")
 	f.create("cold")
 	f.admin("cold", call.Sleep, "")
-	f.plan(must(migrate.ReadPlan([]byte("\x01" + `{"steps": [{"name": "seed", "sql": "INSERT INTO t VALUES ('word')"},
+	f.plan(must(migrate.ReadPlan([]byte("\x01" + `{"steps": [{"name": "seed", "digest": 1, "sql": "INSERT INTO t VALUES ('word')"},
 		{"name": "wrong", "sql": "UPDATE t SET n = \"gone\""}]}`))).Steps...)
 	for _, name := range []string{"open", "cold"} {
 		f.expect(name, "SELECT n FROM t", "word")

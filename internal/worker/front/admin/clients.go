@@ -2,9 +2,7 @@ package admin
 
 import (
 	"context"
-	"fmt"
 	"strings"
-	"time"
 
 	"paddock/api"
 	"paddock/internal/base/stock"
@@ -21,7 +19,7 @@ func (f *Fleet) Clients(ctx context.Context) (api.ClientList, error) {
 	return api.ClientList{Clients: clientRules(record, loads)}, nil
 }
 
-// DecideClient lifts a rule, or puts it in force, whatever the cluster's level.
+// DecideClient lifts a rule, or puts it in force.
 func (f *Fleet) DecideClient(ctx context.Context, name string, wanted api.ClientDecision) (rule api.ClientRule, _ error) {
 	known := stock.Named(name)
 	if known == nil {
@@ -58,17 +56,4 @@ func clientRule(r *stock.Rule, record *cluster.Record, loads map[string]cluster.
 		}
 	}
 	return api.ClientRule{Name: r.Name, Covers: r.Covers, Fault: r.Fault, Decision: stored.Decision, Refused: record.Refuses(r), LastUse: stored.LastUse}
-}
-
-// undecidedClients returns the rules that the next level would enforce on a client that was ever seen, with no word
-// from the operator, and a sentence for each.
-func undecidedClients(record *cluster.Record, loads map[string]cluster.Load) (names []string, advice string) {
-	for _, r := range clientRules(record, loads) {
-		if r.Decision == "" && !r.Refused && !r.LastUse.Time.IsZero() {
-			names = append(names, "client "+r.Name)
-			advice += fmt.Sprintf(" The new level refuses %s, and tenant %s had such a call at %s. Run `paddock clients allow %[4]s` to go on serving those, "+
-				"or change the application and run `paddock clients refuse %[4]s`.", r.Covers, r.LastUse.Tenant, r.LastUse.Time.Format(time.RFC3339), r.Name)
-		}
-	}
-	return names, advice
 }

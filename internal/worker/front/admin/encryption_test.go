@@ -15,8 +15,6 @@ import (
 	"paddock/api"
 	"paddock/internal/base/crypt"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
-	"paddock/internal/base/level/leveltest"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
@@ -45,8 +43,6 @@ func keyedTenants(t *testing.T, stored storage.Storage) (_ *Tenants, must func(e
 			t.Fatal(err)
 		}
 	}
-	leveltest.AtOldest(t)
-	level.Own.Learn(level.Fourth.Stamp())
 	node, err := cluster.Join(cluster.Config{Name: "w", Role: cluster.Worker, Dir: t.TempDir(), Listen: "127.0.0.1:0", Cluster: storagetest.Cluster, Secret: []byte("a secret for tests only")})
 	must(err)
 	t.Cleanup(func() { node.Close() })

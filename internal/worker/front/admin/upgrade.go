@@ -11,7 +11,6 @@ import (
 	"paddock/api"
 	"paddock/internal/base/level"
 	"paddock/internal/cluster"
-	"paddock/internal/storage"
 )
 
 // Upgrade returns the cluster's level, and each node's release.
@@ -46,22 +45,8 @@ func (f *Fleet) FinishUpgrade(ctx context.Context) (api.Upgrade, error) {
 	if target <= s.record.Level.Level {
 		return u, nil
 	}
-	var past cluster.StoreLosses // which must not pass for new ones afterwards; see [cluster.Record.NoteStoreLosses]
-	if f.Stores != nil {
-		var err error
-		past.ByGroup, err = read(ctx, func(ctx context.Context) (map[int]uint64, error) {
-			return f.Stores.Losses(ctx, storage.RecordName, false)
-		})
-		if err != nil {
-			return u, api.Errorf(api.Unavailable, "the level wasn't raised, since the stores don't say whether they have accepted a loss: %v", err)
-		}
-	}
 	err := f.update(ctx, func(r *cluster.Record) error {
-		if _, advice := undecidedClients(r, s.loads); advice != "" { // the survey's record may be older than its loads
-			return api.Errorf(api.Conflict, "The level wasn't raised.%s", advice)
-		}
 		if r.Level.Level < target {
-			r.NoteStoreLosses(past)
 			r.Level = target.Stamp()
 		}
 		return nil
@@ -96,14 +81,9 @@ func (s survey) upgrade(now level.Level, backups []api.BackupMark) api.Upgrade {
 			followers = append(followers, fmt.Sprintf("backup %d/%d", mark.Part, mark.Parts))
 		}
 	}
-	var clients []string
-	var advice string
-	if u.Level < u.Target {
-		clients, advice = undecidedClients(&s.record, s.loads)
-	}
 	if u.Target == u.Level {
 		u.Summary = fmt.Sprintf("The cluster is at level %d, and no node that answers has a release with a later one.", u.Level)
-	} else if u.Blocking = append(u.Blocking, slices.Concat(old, silent, followers, clients)...); len(u.Blocking) == 0 {
+	} else if u.Blocking = append(u.Blocking, slices.Concat(old, silent, followers)...); len(u.Blocking) == 0 {
 		u.Summary = fmt.Sprintf("The cluster is at level %d, and every node can run at level %d. `paddock upgrade finish` raises it, and then no node can go back.", u.Level, u.Target)
 	} else {
 		u.Summary = fmt.Sprintf("The cluster is at level %d, and can't rise to %d yet.", u.Level, u.Target)
@@ -118,7 +98,6 @@ func (s survey) upgrade(now level.Level, backups []api.BackupMark) api.Upgrade {
 		u.Summary += fmt.Sprintf(" The continuous backup doesn't run the new release yet (%s). Restart each `paddock backup run --follow` with it. "+
 			"To stop following, end them and run one backup without --follow.", strings.Join(followers, ", "))
 	}
-	u.Summary += advice
 	return u
 }
 

@@ -7,24 +7,17 @@ import (
 	"testing"
 
 	"paddock/internal/base/call"
-	"paddock/internal/base/level"
 	"paddock/internal/worker/admit"
 )
 
 const posting = `{"requests":[{"type":"execute","stmt":{"sql":"INSERT INTO lines(entry, account, amount) VALUES (?, ?, ?)",` +
 	`"args":[{"type":"integer","value":"71"},{"type":"integer","value":"4"},{"type":"integer","value":"-1250"}],"named_args":[],"want_rows":true}},{"type":"close"}]}`
 
-func TestAnOverloadedWorkerPacksWhatItForwardsOnceAllCanReadThat(t *testing.T) {
-	defer func(own *level.Tracker) { level.Own = own }(level.Own)
-	level.Own = level.NewTracker(level.Range{Oldest: level.Third, Newest: level.Fourth})
+func TestAnOverloadedWorkerPacksWhatItForwards(t *testing.T) {
 	f := newFleet(t, onB, 0)
 	a := f.routers["a"]
 	a.Overloaded = func() bool { return true }
 	a.table.Learn("acme", onB)
-	if a.packs(request()) {
-		t.Error("it packs for a worker that may be of the release before")
-	}
-	level.Own.Learn(level.Fourth.Stamp())
 	for _, times := range []int{0, 1, 1000} {
 		f.on("b", func(_ context.Context, req *call.Request) (call.Answer, error) {
 			return call.Answer{Route: onB, Body: bytes.Repeat(req.Body, times)}, nil

@@ -17,7 +17,6 @@ import (
 	"paddock/api"
 	"paddock/internal/base/clock"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
 	"paddock/internal/base/receipt"
 	"paddock/internal/cluster"
 	"paddock/internal/deploy/devcluster/devtest"
@@ -40,9 +39,6 @@ type tagged struct {
 }
 
 func newTagged(t *testing.T) *tagged {
-	own := level.Own
-	t.Cleanup(func() { level.Own = own })
-	level.Own = level.NewTracker(level.Range{Oldest: level.Fourth, Newest: level.Fourth})
 	s := &tagged{keyed: newKeyed(t), copies: map[string][]byte{}}
 	s.record.Store(&cluster.Record{Retention: time.Minute})
 	return s

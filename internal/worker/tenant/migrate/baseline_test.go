@@ -5,8 +5,6 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
-	"paddock/internal/base/level/leveltest"
 	"paddock/internal/worker/pages/pagefile"
 )
 
@@ -28,7 +26,7 @@ func TestADatabaseFromElsewhereTakesTheFirstStepOnlyIfItIsKnownToLackIt(t *testi
 	} {
 		for i, baseline := range baselines {
 			for _, imported := range []bool{true, false} {
-				db, p, want := withTable(t, c.table, c.rows), planOf("1_a", first, "2_b", second), c.ran[i]
+				db, p, want := withTable(t, c.table, c.rows), digested(planOf("1_a", first, "2_b", second)), c.ran[i]
 				if imported {
 					db.note(new(Plan).Imported(""))
 					db.catchUp(p) // so the baseline comes late
@@ -124,28 +122,15 @@ func TestAPlanOfAnEarlierReleaseDoubtsTablesOnceItsFirstStepMayRunTwice(t *testi
 	}
 }
 
-func TestAnyPlanOfAnEarlierReleaseDoubtsTablesFromLevelFour(t *testing.T) {
-	leveltest.AtOldest(t)
+func TestAnyPlanOfAnEarlierReleaseDoubtsTables(t *testing.T) {
 	for _, c := range []struct {
-		level    level.Level
 		has, ran string
-	}{{level.Third, "", "12"}, {level.Fourth, "", "held"}, {level.Fourth, api.HasNone, "12"}} {
-		level.Own.Learn(c.level.Stamp())
+	}{{"", "held"}, {api.HasNone, "12"}} {
 		db, p := newDatabase(t, "CREATE TABLE t(n)"), planOf("a", first, "b", second)
 		p.Baseline.Has, db.at = c.has, db.at.Pinned(noRows)
 		if db.wake(p, lease.Head{}); db.outcome() != c.ran {
 			t.Errorf("%+v: got %q", c, db.outcome())
 		}
-	}
-}
-
-func TestAHasKeepsItsFormBeforeLevelFour(t *testing.T) {
-	leveltest.AtOldest(t)
-	db, p := withTable(t, "gorp_migrations(id)", "('a.sql')"), planOf("a", first, "b", second)
-	p.Steps[1].Paused = true
-	db.note(p.Imported("a"))
-	if db.wake(p, lease.Head{}); db.at.cleared != 2 || db.at.overruled != 0 {
-		t.Errorf("got %+v", db.at)
 	}
 }
 

@@ -12,7 +12,7 @@ func TestWhichTenantsAreBehind(t *testing.T) {
 	t.Parallel()
 	p := newPolled(t)
 	p.reports(func() int { return 0 })
-	one := Progress{Standing: Standing{Level: 1}}
+	one := Progress{Standing: Standing{Level: 1, digest: digested(planOf("one", "SELECT 1")).digestOf(Standing{Level: 1})}}
 	states := []Progress{one, one.Fail(Step{}, "no"), one.held(api.HeldRestore, 2), one.held(api.HeldUnclear, 2), one.held(api.HeldStay, 2), {}}
 	expect := func(_ api.Rollout, err error) func(string) {
 		return func(want string) {

@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"paddock/api"
-	"paddock/internal/base/level"
-	"paddock/internal/base/level/leveltest"
 )
 
 // added is [planOf] with the digests of level 4.
@@ -153,15 +151,16 @@ func TestATenantThatIsCountedAnewAtLevelZeroKeepsItsDoubt(t *testing.T) {
 }
 
 func TestDigestsHoldNoUpgradedTenantAndOutlastAmendments(t *testing.T) {
-	leveltest.AtOldest(t)
 	db, p := newDatabase(t, "CREATE TABLE t(n)"), new(Plan)
-	for i, l := range []level.Level{level.Third, level.Fourth, level.Fourth} {
-		level.Own.Learn(l.Stamp())
+	for i := range 3 {
 		db.must(p.add(api.Migration{Name: fmt.Sprint(i), SQL: fmt.Sprintf("INSERT INTO t VALUES (%d)", i)}))
+		if i == 0 {
+			p.Steps[0].Digest = 0 // as release 0.5.0 added it
+		}
 		db.catchUp(p)
 		p.amend(i, "SELECT 1", 0)
-		if stored := p.Steps[i].Digest != 0 || db.at.digest != 0; stored != (l == level.Fourth) || db.at.Level != i+1 || p.Held(db.at) != "" {
-			t.Fatalf("at level %d, the tenant is at %+v", l, db.at)
+		if stored := p.Steps[i].Digest != 0 || db.at.digest != 0; stored != (i > 0) || db.at.Level != i+1 || p.Held(db.at) != "" {
+			t.Fatalf("after step %d, the tenant is at %+v", i, db.at)
 		}
 	}
 }

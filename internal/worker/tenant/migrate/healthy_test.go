@@ -8,20 +8,21 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
-	"paddock/internal/base/level/leveltest"
 )
 
 // The tenant has rows of Drizzle's from before the plan, and the upgrade is finished at some point.
 func TestAHealthyTenantTakesEachStepOnceAndIsNeverInDoubt(t *testing.T) {
 	for seed := range uint64(150) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			leveltest.AtOldest(t)
 			random, p, want := rand.New(rand.NewPCG(seed, 0)), new(Plan), ""
 			db := withTable(t, drizzle, hashRow("from before the plan"))
+			upgraded := false
 			add := func() (step int) {
 				step = len(p.Steps)
 				db.must(p.add(api.Migration{Name: fmt.Sprint(step + 1), SQL: fmt.Sprintf("INSERT INTO t\r\nVALUES ('%d,')", step)}))
+				if !upgraded {
+					p.Steps[step].Digest = 0 // as release 0.5.0 added it
+				}
 				want += fmt.Sprint(step, ",")
 				return step
 			}
@@ -35,7 +36,7 @@ func TestAHealthyTenantTakesEachStepOnceAndIsNeverInDoubt(t *testing.T) {
 			var did []string
 			for range 25 {
 				db.wake(p, lease.Head{})
-				if db.outcome() != want || p.Held(db.at) != "" || db.at.digest != 0 && !level.Has(level.Fourth) {
+				if db.outcome() != want || p.Held(db.at) != "" || db.at.digest != 0 && !upgraded {
 					t.Fatalf("after %s it ran %q, and is at %+v", strings.Join(did, ", "), db.outcome(), db.at)
 				}
 				actions := []string{"add", "keep", "keep first", "roll back", "restore", "skip", "fork", "export", "finish"}
@@ -72,7 +73,7 @@ func TestAHealthyTenantTakesEachStepOnceAndIsNeverInDoubt(t *testing.T) {
 					db.must(db.Exec("DROP TABLE IF EXISTS temp.kept")) // as a new connection would
 					db.note(p.Imported(""))
 				case "finish":
-					level.Own.Learn(level.Fourth.Stamp())
+					upgraded = true
 				}
 			}
 		})

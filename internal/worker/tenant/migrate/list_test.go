@@ -25,6 +25,16 @@ func planOf(steps ...string) *Plan {
 	return p
 }
 
+// digested returns a copy of a plan whose steps have digests, as those added since 0.6.0 do.
+func digested(earlier *Plan) *Plan {
+	p := new(Plan)
+	for _, s := range earlier.Steps {
+		s.Digest = versionOf(s.Name, s.SQL)
+		p.Steps = append(p.Steps, s)
+	}
+	return p
+}
+
 // A database is plain SQLite, with the progress that a writer would keep for it.
 type database struct {
 	*testing.T
@@ -204,7 +214,8 @@ func TestTheListOfACopySaysWhatTheCountDoes(t *testing.T) {
 		"once a copy with none":  {listing("(before a)"), afterSteps(1), "a"},
 		"from an unknown moment": {listing("a"), abc.Rewound(firstProgress(3), 5, api.HeldFork), unsureRow + " a"},
 	} {
-		db := newDatabase(t, c.content)
+		db, abc := newDatabase(t, c.content), planOf("a", "", "b", "", "c", "")
+		abc.Baseline.Has = api.HasNone // or its tables would put it in doubt
 		db.must(abc.RepairList(db.Query, c.at))
 		if list := db.value("SELECT group_concat(name, ' ' ORDER BY name) FROM libsql_migrations"); list != c.list || db.value("SELECT count(*) FROM t") != "0" {
 			t.Errorf("%s: it lists %q, want %q", name, list, c.list)
@@ -315,6 +326,7 @@ func TestASkipOnAnUnknownImportLetsNoWriteIn(t *testing.T) {
 
 func TestACopysWordOnTheFirstStepHoldsWhereverItGoes(t *testing.T) {
 	t.Parallel()
+	abc := digested(abc)
 	unknown, _ := abc.Imported("")
 	for name, c := range map[string]struct {
 		at      Progress

@@ -7,8 +7,6 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/level"
-	"paddock/internal/base/level/leveltest"
 )
 
 const drizzle = "__drizzle_migrations(hash)"
@@ -86,8 +84,6 @@ func TestRowsThatOverrunThePlanNeedAWordForThatVeryTenant(t *testing.T) {
 }
 
 func TestAHasOverrulesAToolsTableOnlyAsItWasThen(t *testing.T) {
-	leveltest.AtOldest(t)
-	level.Own.Learn(level.Fourth.Stamp())
 	const (
 		golang = "CREATE TABLE schema_migrations AS SELECT 2 version, 1 dirty"
 		gorp   = "CREATE TABLE gorp_migrations AS SELECT '0_old.sql' id"
