@@ -24,7 +24,7 @@ Taking the special case out failed no test, so it went. The tests keep such tabl
 
 ## Whose rights
 
-Triggers and foreign keys have the schema's. Otherwise whoever may post an entry could also forge the trail that a trigger keeps of it. The sender can still impose `OR REPLACE` on a trigger, so that counts as the sender's.
+Triggers and foreign keys have the schema's. Otherwise whoever may post an entry could also forge the trail that a trigger keeps of it. A limited token's policy on conflicts [doesn't reach them](bugs/replace-gets-round-triggers-of-no-schema-token.md), so it has prepared statements apart from a full token's.
 
 Views have the sender's. With the schema's they would make a good filter of rows, but SQLite pushes a query's conditions inside a view, where an error's message can show a row that the view leaves out.
 

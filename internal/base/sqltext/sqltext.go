@@ -33,11 +33,7 @@ func (k Kind) Writes() bool { return k == Insert || k == Modify || k == Define }
 
 // Classify returns the kind of the first statement in sql.
 func Classify(sql []byte) Kind {
-	t := tokens{sql}
-	first := t.next()
-	for is(first, ";") {
-		first = t.next()
-	}
+	t, first := opening(sql)
 	if kind, ok := verb(first); ok {
 		return kind
 	}
@@ -110,8 +106,7 @@ func (t *tokens) afterWith() []byte {
 
 // Removes says whether a statement is a DELETE or a DROP.
 func Removes(sql []byte) bool {
-	t := tokens{sql}
-	word := t.next()
+	t, word := opening(sql)
 	if is(word, "with") {
 		word = t.afterWith()
 	}
@@ -146,10 +141,10 @@ func (t *tokens) pragmaName() (name []byte, hasArgument bool) {
 	return bytes.Trim(name, "\"'`[]"), is(after, "=") || is(after, "(")
 }
 
-// PragmaOf returns the name, in lower case, of the PRAGMA that a statement from [Cut] runs or
+// PragmaOf returns the name, in lower case, of the PRAGMA that a statement runs or
 // explains, if there is one.
 func PragmaOf(stmt []byte) (name string, hasArgument bool) {
-	t := tokens{stmt}
+	t := tokens{First(stmt)}
 	if !is(t.afterExplain(), "pragma") {
 		return "", false
 	}
@@ -169,11 +164,7 @@ func (t *tokens) afterExplain() []byte {
 // Cut returns the first statement of a script, with its semicolon, and the rest. It knows that the
 // semicolons in a trigger's body don't end the statement. At the script's end, stmt is empty.
 func Cut(script []byte) (stmt, rest []byte) {
-	t := tokens{script}
-	word := t.next()
-	for is(word, ";") {
-		word = t.next()
-	}
+	t, word := opening(script)
 	if word == nil {
 		return nil, nil
 	}
@@ -200,9 +191,9 @@ func (t *tokens) opensTrigger() bool {
 	return is(word, "trigger")
 }
 
-// Starts says whether sql begins with the given keywords, which must be in lower case.
+// Starts says whether sql's first statement begins with the given keywords, which must be in lower case.
 func Starts(sql []byte, keywords ...string) bool {
-	t := tokens{sql}
+	t := tokens{First(sql)}
 	for _, keyword := range keywords {
 		if !is(t.next(), keyword) {
 			return false

@@ -4,11 +4,7 @@ import "bytes"
 
 // First returns sql from its first statement on, without the semicolons, space and comments before that.
 func First(sql []byte) []byte {
-	t := tokens{sql}
-	word := t.next()
-	for is(word, ";") {
-		word = t.next()
-	}
+	t, word := opening(sql)
 	return sql[len(sql)-len(t.rest)-len(word):]
 }
 

@@ -23,6 +23,15 @@ func (t *tokens) next() []byte {
 	return nil
 }
 
+// opening returns the first word of the first statement, and what follows it. SQLite passes over semicolons before it.
+func opening(sql []byte) (t tokens, word []byte) {
+	t.rest = sql
+	for word = t.next(); is(word, ";"); {
+		word = t.next()
+	}
+	return t, word
+}
+
 // measure returns the length of the token, space or comment that b starts with.
 func measure(b []byte) (n int, blank bool) {
 	switch c := b[0]; {

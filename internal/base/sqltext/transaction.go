@@ -34,9 +34,7 @@ func AsDeferred(sql []byte) []byte {
 }
 
 func findMode(sql []byte) (mode Mode, start, end int) {
-	t := tokens{sql}
-	for is(t.next(), ";") { //nolint:revive // up to and including BEGIN
-	}
+	t, _ := opening(sql)
 	word := t.next()
 	switch {
 	case is(word, "immediate"):
@@ -53,7 +51,7 @@ func findMode(sql []byte) (mode Mode, start, end int) {
 // Shape returns a hash that is the same for statements that differ only in their numbers, strings,
 // spacing and case. It is never 0.
 func Shape(sql []byte) uint64 {
-	t, shape := tokens{sql}, make([]byte, 0, 256)
+	t, shape := tokens{First(sql)}, make([]byte, 0, 256)
 	for word := t.next(); word != nil && !is(word, ";"); word = t.next() {
 		if word[0] != '\'' && word[0]-'0' >= 10 {
 			shape = append(shape, word...)

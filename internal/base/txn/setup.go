@@ -35,7 +35,7 @@ func (u *Setup) follow(s *Statement) {
 			u.usedAt = s.At
 		}
 	case sqltext.Pragma:
-		name, hasArgument := sqltext.PragmaOf(sqltext.First(s.SQL))
+		name, hasArgument := sqltext.PragmaOf(s.SQL)
 		if !hasArgument || strings.HasSuffix(name, "info") || strings.HasSuffix(name, "_list") || strings.HasSuffix(name, "_check") {
 			u.inspectedAt = s.At
 			return

@@ -35,7 +35,7 @@ func (x *executor) bind() error {
 	on := sqlite.Binding{
 		Ctx: x.ctx, Owner: x.statementsOwner(), Limits: x.limits, TempBytes: &d.tempBytes, Session: &x.vars, Watcher: &x.meter, Task: &x.req.task, Version: x.version(),
 		Chance: &x.chance, Stays: x.plan.Open(), Defines: x.plan.defining || x.req.Log == nil && x.turn == writing && !x.req.onlyLooks,
-		Rights: x.req.Rights, GuardsFixes: !x.req.Operator && !x.req.tab.fleetJob, // a fix checks the keys itself
+		ChecksDecimals: !x.req.repairs, Rights: x.req.Rights, GuardsFixes: !x.req.Operator && !x.req.tab.fleetJob, // a fix checks the keys itself
 	}
 	if t := x.req.tape; t != nil {
 		on.Plans = &t.plans

@@ -42,9 +42,10 @@ func (o *output) readerLeft() error {
 // A forecast says from which of a cursor's steps on its plan tells what will become of the stream. It counts them from 1.
 type forecast struct {
 	made     bool
-	unknown  int  // the last step whose effect only running it shows
-	boundary int  // the last that begins or ends a transaction
-	promised bool // the baton that has left is in a transaction
+	unknown  int             // the last step whose effect only running it shows
+	boundary int             // the last that begins or ends a transaction
+	promised bool            // the baton that has left is in a transaction
+	settings sqlite.Settings // of that baton
 }
 
 // streams says whether the answer so far may leave.
@@ -100,6 +101,7 @@ func (o *output) flush() error {
 			if o.forecast.promised = o.x.open(); o.forecast.boundary >= o.stepNumber() {
 				o.forecast.promised = o.x.plan.Open()
 			}
+			o.forecast.settings = o.x.vars.Lasting()
 			if baton, err = o.checkout.earlyBaton(o.forecast.promised); err != nil {
 				return err
 			}
@@ -140,7 +142,7 @@ func (o *output) keepCursor() (err error) {
 
 // keepPromise fails a cursor whose baton has turned out wrong, once its steps' own errors have left.
 func (o *output) keepPromise() error {
-	if !o.x.meter.flushed || o.forecast.promised == o.x.state.Inside() {
+	if !o.x.meter.flushed || o.forecast.promised == o.x.state.Inside() && o.forecast.settings == o.x.vars.Lasting() {
 		return nil
 	}
 	if err := o.flush(); err != nil {

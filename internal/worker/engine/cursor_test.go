@@ -21,6 +21,7 @@ func (s *stream) cursor(t *testing.T, request object) (rows int, err error) {
 	must(t, err)
 	var all []byte
 	req := s.tn.request("", body)
+	req.Rights = s.rights
 	req.Cursor, req.Flush = true, func(chunk []byte, _ engine.Basis) error {
 		all = append(all, chunk...)
 		return nil

@@ -74,8 +74,10 @@ type policy interface {
 	keepsChildren() bool
 	// quotesStrings says whether a query may have strings in double quotes. No other statement may, so none is ever stored.
 	quotesStrings() bool
-	// judgePragma follows a PRAGMA that has succeeded, and may take it back.
-	judgePragma(sql []byte, before sqlite.Session) error
+	// judgePragma is refuse for what only a connection can tell. Nothing is taken back once it has run, since a transcript has it by then.
+	judgePragma(sql []byte) error
+	// notePragma follows one that has succeeded.
+	notePragma(sql []byte)
 }
 
 // A plan is what a request may do, going by its text. A script's is empty.

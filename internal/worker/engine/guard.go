@@ -88,11 +88,11 @@ func (g *guard) refuse(kind sqltext.Kind, step *sqlcall.Step) error {
 	case g.switches.refusal != nil && !cleansUp(kind, sql):
 		return g.switches.refusal
 	case kind == sqltext.Define && g.noted(txn.LegacyAlter):
-		if sql = sqltext.First(sql); alter.IsDrop(sql) || sqltext.Starts(sql, "alter", "table") {
+		if alter.IsDrop(sql) || sqltext.Starts(sql, "alter", "table") {
 			return errNotedLegacy
 		}
 	case kind == sqltext.Define && g.x.vars.Changed(txn.LegacyAlter.Pragma()) && g.x.vars.ChecksKeys() && (g.keepsChildren() || g.noted(txn.KeysOff)):
-		if sqltext.Starts(sqltext.First(sql), "alter", "table") && sqltext.NewName(sql) != "" {
+		if sqltext.Starts(sql, "alter", "table") && sqltext.NewName(sql) != "" {
 			return errLegacyRename
 		}
 	}
@@ -101,7 +101,7 @@ func (g *guard) refuse(kind sqltext.Kind, step *sqlcall.Step) error {
 
 // cleansUp says whether a statement may run behind a refusal. Clients send these whatever has failed, and some don't expect their errors.
 func cleansUp(kind sqltext.Kind, sql []byte) bool {
-	name, _ := sqltext.PragmaOf(sqltext.First(sql))
+	name, _ := sqltext.PragmaOf(sql)
 	return kind == sqltext.Rollback || kind == sqltext.Pragma && sqlite.IsSwitch(name)
 }
 
@@ -117,25 +117,39 @@ func (g *guard) cascadeError(kind sqltext.Kind) error {
 	return g.stock.CascadeError(kind)
 }
 
-// judgePragma takes back a PRAGMA that has to fail, since only SQLite reads its argument right.
-func (g *guard) judgePragma(sql []byte, before sqlite.Session) error {
-	name, sets := sqltext.PragmaOf(sqltext.First(sql))
-	if !sets || !sqlite.Matters(name) {
+// changes says whether the PRAGMA of this name, which has left such a session, has asked for other than its default and got it.
+func changes(after *sqlite.Session, name string) bool {
+	return after.Changed(name) && (txn.SwitchOf(name) != txn.KeysOff || after.AskedKeysOff)
+}
+
+func (g *guard) judgePragma(sql []byte) error {
+	name, sets := sqltext.PragmaOf(sql)
+	mayLast := !g.x.plan.Autocommit()
+	if txn.SwitchOf(name) == txn.KeysOff {
+		mayLast = g.x.req.Rebuilds || g.x.req.ReadOnly
+	}
+	if !sets || !sqlite.Matters(name) || mayLast || g.pinned || !g.x.plan.LastWord(g.x.at, name) {
 		return nil
 	}
-	s, changed, mayLast := txn.SwitchOf(name), g.x.vars.Changed(name), !g.x.plan.Autocommit()
-	if s == txn.KeysOff {
-		changed, mayLast = changed && g.x.vars.AskedKeysOff, g.x.req.Rebuilds || g.x.req.ReadOnly
+	after, err := g.x.conn.SessionAfter(sql) // only SQLite reads its argument right
+	if err != nil || !changes(&after, name) {
+		return err
 	}
-	if changed && !mayLast && !g.pinned && g.x.plan.LastWord(g.x.at, name) {
-		// If a close may follow, the stream ends all the same, so that nothing runs which was sent behind the request.
-		g.x.vars, g.switches.refusal, g.x.closed = before, errSwitchLeft(name), g.x.closed || g.x.plan.Final() && !g.x.plan.Closes()
-		return g.switches.refusal
+	// If a close may follow, the stream ends all the same, so that nothing runs which was sent behind the request.
+	g.switches.refusal, g.x.closed = errSwitchLeft(name), g.x.closed || g.x.plan.Final() && !g.x.plan.Closes()
+	return g.switches.refusal
+}
+
+func (g *guard) notePragma(sql []byte) {
+	name, sets := sqltext.PragmaOf(sql)
+	if !sets || !sqlite.Matters(name) {
+		return
 	}
+	s := txn.SwitchOf(name)
 	switch {
 	case s == txn.KeysOff && g.x.open(): // where it does nothing
 		g.x.tx.spares = g.x.vars.AskedKeysOff
-	case changed:
+	case changes(&g.x.vars, name):
 		g.switches.stated &^= s
 	default:
 		g.switches.stated |= s
@@ -143,7 +157,6 @@ func (g *guard) judgePragma(sql []byte, before sqlite.Session) error {
 			g.switches.cleared |= s
 		}
 	}
-	return nil
 }
 
 // clearNotes does as the operator has asked. A request in the write turn clears none, since a resend of its writes would find them gone.

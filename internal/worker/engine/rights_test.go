@@ -81,7 +81,7 @@ func TestAStatementNeedsJustItsRights(t *testing.T) {
 		`INSERT INTO entries(account, amount) VALUES (1, 7)`:                                            `entries:insert`,
 		`INSERT INTO entries(amount) VALUES (7) RETURNING id`:                                           `entries:insert entries:read`,
 		`INSERT INTO notes VALUES (1, 2) RETURNING (SELECT name FROM pay)`:                              `notes:insert notes:read payroll:read`,
-		`INSERT OR REPLACE INTO entries(id, amount) VALUES (1, 7)`:                                      `entries:insert entries:delete trail:delete`,
+		`INSERT OR REPLACE INTO entries(id, amount) VALUES (2, 7)`:                                      `entries:insert entries:delete`,
 		`REPLACE INTO accounts(id) VALUES (2)`:                                                          `accounts:insert accounts:delete`,
 		`REPLACE INTO tags VALUES (1, 2)`:                                                               `tags:insert tags:delete`,
 		`INSERT INTO tags VALUES (1, 2)`:                                                                `tags:insert`,

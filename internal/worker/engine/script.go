@@ -30,7 +30,8 @@ func (d *Database) newScript(ctx context.Context, req *Request) *Script {
 type scriptPolicy Script
 
 func (*scriptPolicy) refuse(sqltext.Kind, *sqlcall.Step) error { return nil }
-func (*scriptPolicy) judgePragma([]byte, sqlite.Session) error { return nil }
+func (*scriptPolicy) judgePragma([]byte) error                 { return nil }
+func (*scriptPolicy) notePragma([]byte)                        {}
 func (*scriptPolicy) quotesStrings() bool                      { return false }
 func (s *scriptPolicy) keepsChildren() bool                    { return s.exec.migrating }
 

@@ -59,10 +59,13 @@ func (x *executor) statement(step *sqlcall.Step, rows sqlite.Rows) (effect sqlca
 		x.noteHabit(kind.Writes())
 	}
 	x.tracker.beginStatement(step.SQL.Text)
-	if err = x.prepareFor(kind); err == nil {
+	if err = x.prepareFor(kind); err == nil && kind == sqltext.Pragma {
+		err = x.policy.judgePragma(step.SQL.Text)
+	}
+	if err == nil {
 		effect, err = x.execute(kind, step, rows)
 		if err == nil && kind == sqltext.Pragma {
-			err = x.policy.judgePragma(step.SQL.Text, vars)
+			x.policy.notePragma(step.SQL.Text)
 		}
 		if err == nil && kind == sqltext.Define {
 			x.vars.Unknown.Changes = false

@@ -166,7 +166,11 @@ func TestEveryFunction(t *testing.T) {
 			if count < 0 {
 				count = 2
 			}
-			for _, arg := range []string{`1`, `'[1, "a"]'`, `NULL`} {
+			text := `'[1, "a"]'`
+			if strings.HasPrefix(parts[0], "decimal") { // plain SQLite would take that for 1
+				text = `' -1.50e1'`
+			}
+			for _, arg := range []string{`1`, text, `NULL`} {
 				call := fmt.Sprintf(`"%s"(%s)`, parts[0], strings.Join(slices.Repeat([]string{arg}, count), ", "))
 				if parts[2] == "1" {
 					call += " OVER ()"

@@ -31,6 +31,8 @@ type textKey struct {
 	sql string
 	// owner is 0, unless the text has values. To find that prepared would confirm a guess at another tenant's.
 	owner uint64
+	// limited is for a token that may not change the schema, whose writes are compiled to keep its triggers in force.
+	limited bool
 }
 
 // A textSet has hashes of the last few texts that were added, with their owners as in a [textKey].
@@ -73,9 +75,10 @@ func (c *Conn) cached(sql []byte) *stmt {
 	if c.quoting == TextAnywhere { // SQLite might prepare it again, and leave such a string in it
 		return nil
 	}
-	s := c.search(c.stmts.texts[textKey{string(sql), 0}])
+	limited := (*host)(c).Limited()
+	s := c.search(c.stmts.texts[textKey{string(sql), 0, limited}])
 	if s == nil {
-		s = c.search(c.stmts.texts[textKey{string(sql), c.on.Owner}])
+		s = c.search(c.stmts.texts[textKey{string(sql), c.on.Owner, limited}])
 	}
 	if s != nil && s.Shared() && s.Stale() {
 		c.stmts.remove(s)

@@ -56,24 +56,25 @@ type Version struct {
 
 // A Binding is what a connection works on.
 type Binding struct {
-	Ctx         context.Context
-	Owner       uint64 // tells the database from all others; may be 0 for a connection that isn't shared
-	Defines     bool   // the request may change the schema, after which the connection is closed
-	Stays       bool   // the request may leave a transaction open, which keeps the connection
-	GuardsFixes bool   // see [FixTables]
-	Rights      rights.Rights
-	Pages       Pages
-	Draft       Draft // nil if the connection may not write
-	Version     Version
-	TXID        lease.TXID // of the last commit in Pages, even where a draft makes Version zero
-	Limits      *Limits
-	TempBytes   *atomic.Int64 // in the temporary files of all the tenant's connections
-	Session     *Session
-	Watcher     Watcher
-	Gate        Gate                          // nil if every index may be used
-	Task        interface{ HasThread() bool } // that the statements run as; may be nil
-	Chance      Chance                        // nil leaves the time, random numbers and new rowids to SQLite
-	Plans       *Plans                        // nil unless the statements must get the same plans on another worker
+	Ctx            context.Context
+	Owner          uint64 // tells the database from all others; may be 0 for a connection that isn't shared
+	Defines        bool   // the request may change the schema, after which the connection is closed
+	Stays          bool   // the request may leave a transaction open, which keeps the connection
+	GuardsFixes    bool   // see [FixTables]
+	ChecksDecimals bool   // see [core.Stmt.CheckDecimals]; not for checks and repairs, which compute what is stored
+	Rights         rights.Rights
+	Pages          Pages
+	Draft          Draft // nil if the connection may not write
+	Version        Version
+	TXID           lease.TXID // of the last commit in Pages, even where a draft makes Version zero
+	Limits         *Limits
+	TempBytes      *atomic.Int64 // in the temporary files of all the tenant's connections
+	Session        *Session
+	Watcher        Watcher
+	Gate           Gate                          // nil if every index may be used
+	Task           interface{ HasThread() bool } // that the statements run as; may be nil
+	Chance         Chance                        // nil leaves the time, random numbers and new rowids to SQLite
+	Plans          *Plans                        // nil unless the statements must get the same plans on another worker
 }
 
 // A Chance decides what would otherwise differ between two runs of the same statements.

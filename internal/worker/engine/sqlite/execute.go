@@ -89,9 +89,6 @@ func (c *Conn) execute(step *sqlcall.Step, rows Rows) (sqlcall.Effect, error) {
 		return sqlcall.Effect{}, err
 	}
 	if s.pragma.name != "" {
-		if err := c.setSwitch(s.pragma); err != nil {
-			return sqlcall.Effect{}, err
-		}
 		if query := c.pragmaQuery(s.pragma); query != "" {
 			c.finish()
 			return c.execute(&sqlcall.Step{SQL: sqlcall.SQL{Text: []byte(query)}, SkipRows: step.SkipRows}, rows)
@@ -131,6 +128,7 @@ func (c *Conn) execute(step *sqlcall.Step, rows Rows) (sqlcall.Effect, error) {
 		defer c.doubtAll()
 	}
 	s.BarKeyActions(c.on.Session.SparesChildren)
+	s.CheckDecimals(c.on.ChecksDecimals, s.kind.Writes() && !s.adds)
 	unknown, inserts := &c.on.Session.Unknown, s.kind == sqltext.Insert
 	s.BarCounts(*unknown, inserts)
 	before := c.progresses
@@ -142,6 +140,7 @@ func (c *Conn) execute(step *sqlcall.Step, rows Rows) (sqlcall.Effect, error) {
 		c.broken, err = true, ErrKeyAction
 	}
 	s.BarKeyActions(false)
+	s.CheckDecimals(false, false)
 	if s.AskedUnknown() {
 		err = errUnknownCount
 	} else if s.changesRows() {
@@ -155,6 +154,12 @@ func (c *Conn) execute(step *sqlcall.Step, rows Rows) (sqlcall.Effect, error) {
 		return sqlcall.Effect{}, c.abort(c.translate(failure))
 	}
 	c.count()
+	if err == nil && s.pragma.switchIndex() >= 0 { // last, so that one which fails has no effect
+		*c.on.Session = c.switched(s.pragma)
+		if err := c.applySettings(); err != nil {
+			return sqlcall.Effect{}, c.abort(err)
+		}
+	}
 	if !s.changesRows() {
 		return sqlcall.Effect{}, err
 	}

@@ -92,19 +92,32 @@ func (c *Conn) pragmaQuery(p pragma) string {
 	return ""
 }
 
-// setSwitch carries out a PRAGMA that sets one of the session's switches, and ignores any other.
+// switched returns the session as a PRAGMA leaves it. Only one that sets a switch changes anything.
 // As in SQLite, foreign_keys can't change inside a transaction.
-func (c *Conn) setSwitch(p pragma) error {
-	i := p.switchIndex()
+func (c *Conn) switched(p pragma) Session {
+	s, i := *c.on.Session, p.switchIndex()
 	if p.name == "foreign_keys" {
-		c.on.Session.AskedKeysOff = !c.db.Boolean(p.arg)
+		s.AskedKeysOff = !c.db.Boolean(p.arg)
 	}
 	if i < 0 || p.name == "foreign_keys" && c.InTransaction() {
-		return nil
+		return s
 	}
-	c.on.Session.Settings &^= 1 << i
+	s.Settings &^= 1 << i
 	if c.db.Boolean(p.arg) != switches[i].on {
-		c.on.Session.Settings |= 1 << i
+		s.Settings |= 1 << i
 	}
-	return c.applySettings()
+	return s
+}
+
+// SessionAfter returns the session that a PRAGMA would leave, without running it.
+func (c *Conn) SessionAfter(sql []byte) (after Session, err error) {
+	err = c.safely(func() error {
+		s, err := c.prepare(sql)
+		if err == nil {
+			after = c.switched(s.pragma)
+		}
+		c.finish()
+		return err
+	})
+	return after, err
 }

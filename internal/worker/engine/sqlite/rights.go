@@ -11,7 +11,7 @@ import (
 )
 
 // While SQLite compiles a statement, whoever has sent it, the statement notes which rights it needs. Before each run those
-// are compared with [Binding.Rights]. So one prepared statement serves every token. See journal/rights.md.
+// are compared with [Binding.Rights]. So one prepared statement serves every limited token. See journal/rights.md.
 
 // A use is what a statement does with a table, whose name is folded. With no actions, it changes the schema.
 type use struct {
@@ -101,6 +101,9 @@ func (h *host) Use(action core.Action, name, arg string) bool {
 	return h.on.Rights == rights.Full || (*Conn)(h).fail(u.refusal(h.on.Rights)) == nil
 }
 
+// Limited is part of a [textKey], so SQLite compiles a statement again only for a token of the same kind.
+func (h *host) Limited() bool { return h.on.Rights != rights.Full && !h.guard.trusted }
+
 // admitUses comes before each run of a statement, which may have been prepared for somebody with more rights.
 func (c *Conn) admitUses(s *stmt) error {
 	if c.on.Rights == rights.Full {
@@ -119,7 +122,8 @@ func (c *Conn) admitUses(s *stmt) error {
 	}
 	// Turning the deferral off would forget the keys that are broken.
 	forgets := s.pragma.name == deferral && c.on.Session.Defers() && c.InTransaction() && !c.db.Boolean(s.pragma.arg)
-	if forgets || s.kind.Writes() && (c.switches&core.ChecksKeys == 0 || c.switches&(core.IgnoresChecks|core.CaseSensitiveLike) != 0) { // the last bends triggers and checks
+	const safeguards = core.ChecksKeys | core.IgnoresChecks | core.CaseSensitiveLike // the last bends triggers and checks
+	if forgets || s.kind.Writes() && c.db.Switches()&safeguards != core.ChecksKeys {
 		return errConstraintsOff
 	}
 	return nil

@@ -57,6 +57,9 @@ func (s *Session) Defers() bool { return s.Settings&defers != 0 }
 // StopDeferring turns off defer_foreign_keys, which lasts for one transaction, or outside any for one request.
 func (s *Session) StopDeferring() { s.Settings &^= defers }
 
+// Lasting returns the settings that no transaction's end changes.
+func (s *Session) Lasting() Settings { return s.Settings &^ defers }
+
 // Changed says whether the switch that a PRAGMA of this name sets differs from its default.
 func (s *Session) Changed(name string) bool {
 	return s.Settings&(1<<pragma{name: name}.switchIndex()) != 0
@@ -89,8 +92,12 @@ func (c *Conn) applySettings() error {
 	want := c.on.Session.Settings
 	for i := 0; i < len(switches) && c.settings != want; i++ {
 		if bit := Settings(1) << i; (c.settings^want)&bit != 0 {
-			if err := c.flip(switches[i].pragma, switches[i].on == (want&bit == 0)); err != nil {
+			on := switches[i].on == (want&bit == 0)
+			if err := c.flip(switches[i].pragma, on); err != nil {
 				return err
+			}
+			if on != (c.db.Switches()&switches[i].bit != 0) { // as with foreign_keys inside a transaction
+				return NewError("SQLITE_MISUSE", "the stream's transaction began with another "+switches[i].pragma+" than its baton says; start a new stream")
 			}
 			c.settings, c.switches = c.settings^bit, c.switches^switches[i].bit
 			c.chargeLoss()

@@ -109,7 +109,7 @@ func (c *Conn) prepareAsAllowed(sql []byte) (*stmt, error) {
 	}
 	// The others run seldom, or do their work while they are prepared, or may mean something else to the next stream.
 	if s.limited == nil && sharedKind(kind) && kind != sqltext.Pragma && c.quoting != TextAnywhere && len(sql) <= maxCachedSQLBytes {
-		c.cache(textKey{string(sql), owner}, s)
+		c.cache(textKey{string(sql), owner, (*host)(c).Limited()}, s)
 	}
 	return s, nil
 }

@@ -29,6 +29,8 @@ type Host interface {
 	// Use is asked first about the parts that the statement's own text causes, through views too, and also about [ReadTable]
 	// and the actions after it. It isn't asked about those of triggers, foreign keys or virtual tables' own statements.
 	Use(action Action, name, arg string) bool
+	// Limited says whether the sender of the statement that is being prepared may not change the schema: see conflicts.go.
+	Limited() bool
 	// Selects hears that a statement which is being prepared has a SELECT from a table, or searches a virtual one,
 	// perhaps in a view or a trigger. What virtual tables run for themselves doesn't count.
 	// A table is opaque if an [Order] can't follow how its rows depend on rowids.

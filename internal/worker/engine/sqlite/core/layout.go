@@ -178,6 +178,7 @@ const (
 
 	// Parse
 	parseStmt         = 8
+	parseSelfTable    = 56 // iSelfTab
 	parseIndexedExprs = 80
 
 	// Expr and NameContext
@@ -209,7 +210,8 @@ const (
 	stmtFrame   = 208
 
 	// VdbeFrame and Trigger
-	frameTrigger   = 24 // token
+	frameTrigger   = 24  // token
+	deleteToken    = 129 // the event of one
 	triggerReturns = 10
 	triggerNext    = 36
 	triggerName    = 0
@@ -234,6 +236,11 @@ const (
 	functionFlags = 4
 	functionData  = 8
 
+	// sqlite3_context
+	callFunction = 4
+	callStmt     = 12
+	callOp       = 16
+
 	// VdbeOp
 	opP4Type       = 1
 	opP5           = 2
@@ -245,6 +252,8 @@ const (
 	opSize         = 20
 	p4Table        = 251 // a value of the first
 	opTransaction  = 2   // an opcode
+	opDelete       = 131 // another
+	opPureFunc     = 66  // another
 	opIdxInsert    = 140 // another
 	opString       = 118 // another: OP_String8
 	opFkCounter    = 162 // another

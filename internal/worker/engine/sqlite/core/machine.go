@@ -39,11 +39,12 @@ type machine struct {
 	parsed   *parse    // the one that SQLite has
 	compiled *compiled // nil unless a shared statement is being prepared
 
-	nested        int // calls by virtual tables that are under way, and may prepare a statement; see also learnColumns and preparePlainly
-	owner         ownership
+	nested        int  // calls by virtual tables that are under way, and may prepare a statement; see also learnColumns and preparePlainly
+	inSchemas     int  // triggers and foreign keys that are being compiled, which are no part of the sender's statement
 	dropping      bool // see emptyDropped
 	actions       keyActions
 	counts        unknownCounts
+	decimals      decimalRules
 	likeRules     int32      // see SetCaseSensitiveLike
 	lastSequence  int64      // see newRowID
 	windowSkip    windowSkip // see stepWindow

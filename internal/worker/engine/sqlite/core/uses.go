@@ -12,13 +12,6 @@ const (
 	WriteVirtually                     // an INSERT may also be a command that deletes
 )
 
-// ownership follows whose part of a statement is being compiled.
-type ownership struct {
-	depth int // in triggers and foreign keys, which are the schema's
-	// replacing says that the statement's OR REPLACE holds in its triggers too, whatever those say.
-	replacing bool
-}
-
 // askUse puts an action before the authorizer, so that a refusal ends the compilation as any other does.
 func (m *machine) askUse(parse int32, action Action, table int32) {
 	m._sqlite3AuthCheck(parse, int32(action), m.get32(table+tableName), 0, 0)
@@ -26,7 +19,7 @@ func (m *machine) askUse(parse int32, action Action, table int32) {
 
 // isSenders says whether an action is one that the statement's text has asked for.
 func (m *machine) isSenders(action Action) bool {
-	return action == Pragma || m.nested == 0 && (m.owner.depth == 0 || action == Replace && m.owner.replacing)
+	return action == Pragma || m.nested == 0 && m.inSchemas == 0
 }
 
 // reads hears of a table that a SELECT names, or that has a column in an expression. It may be 0.
@@ -50,32 +43,32 @@ func (m *machine) authorizeColumn(parse, expr, schema, sources int32) {
 
 // compileTrigger also compiles the ON DELETE and ON UPDATE of foreign keys.
 func (m *machine) compileTrigger(parse, trigger, table, onConflict int32) int32 {
-	const replaces = 5 // OE_Replace
-	outer := m.owner
-	m.owner = ownership{outer.depth + 1, onConflict == replaces && (outer.depth == 0 || outer.replacing)}
+	onConflict = m.policyOfTriggers(onConflict)
+	m.inSchemas++
 	program := m._getRowTrigger(parse, trigger, table, onConflict)
-	m.owner = outer
+	m.inSchemas--
 	return program
 }
 
 func (m *machine) checkKeys(parse, table, oldRow, newRow, changed, changesRowID int32) {
-	m.owner.depth++
+	m.inSchemas++
 	m._sqlite3FkCheck(parse, table, oldRow, newRow, changed, changesRowID)
-	m.owner.depth--
+	m.inSchemas--
 }
 
 // checkConstraints compiles those of a new or changed row. A build without the pre-update hook would write over some rows
 // of a table WITHOUT ROWID, and not say so.
 func (m *machine) checkConstraints(parse, table, entries, rows, indexes, newRow, oldRow, changesKey, onConflict, ignore, mayReplace, changed, upsert int32) {
 	m.set32(mayReplace, 0)
+	first := m.get32(m.get32(parse+parseStmt) + stmtOpCount)
 	m._sqlite3GenerateConstraintChecks(parse, table, entries, rows, indexes, newRow, oldRow, changesKey, onConflict, ignore, mayReplace, changed, upsert)
 	if m.get32(mayReplace) != 0 {
 		m.askUse(parse, Replace, table)
+		m.barSilentDeletions(parse, table, first)
 	}
 }
 
 func (m *machine) writeVirtualTable(parse, table int32) {
 	m.askUse(parse, WriteVirtually, table)
-	m.askUse(parse, Replace, table) // which is all that counts in a trigger
 	m._sqlite3VtabMakeWritable(parse, table)
 }

@@ -86,6 +86,14 @@ var hooks = map[string]string{
 	"_sqlite3GenerateConstraintChecks": "checkConstraints",
 	"_sqlite3VtabMakeWritable":         "writeVirtualTable",
 
+	"_sqlite3VdbeAddFunctionCall": "addCall",
+	"_decimalFunc":                "decimal",
+	"_decimalCmpFunc":             "compareDecimals",
+	"_decimalAddFunc":             "addDecimals",
+	"_decimalSubFunc":             "subtractDecimals",
+	"_decimalMulFunc":             "multiplyDecimals",
+	"_decimalSumStep":             "sumDecimal",
+
 	"_findOrCreateAggInfoColumn":        "addInput",
 	"_whereIsCoveringIndexWalkCallback": "checkCovered",
 }

@@ -1,0 +1,112 @@
+package engine_test
+
+import (
+	"strings"
+	"testing"
+
+	"paddock/internal/base/rights"
+)
+
+func TestAPragmaThatFailedHasNoEffectWhenItsTransactionRunsAgain(t *testing.T) {
+	t.Parallel()
+	for _, failing := range []object{
+		sequence("PRAGMA ignore_check_constraints=ON; UPDATE account SET balance = 100; COMMIT"),
+		execute("PRAGMA ignore_check_constraints=ON", 1), // it has no parameter
+	} {
+		tn := newTenant(t, newEngine(t), `CREATE TABLE account(balance CHECK (balance >= 0)); INSERT INTO account VALUES (100)`)
+		s := tn.stock()
+		s.want("BEGIN CONCURRENT", "")
+		equal(t, s.send(failing)[0].Error != nil, true)
+		s.want("UPDATE account SET balance = balance - 80", "")
+		tn.stream().want("UPDATE account SET balance = balance - 70", "")
+		s.want("COMMIT", "SQLITE_BUSY")
+		tn.stream().want("SELECT balance FROM account", "30")
+	}
+}
+
+func TestACursorsBatonHasTheSwitchesOfItsLastStep(t *testing.T) {
+	t.Parallel()
+	for _, before := range []string{"", ";", "/* */ ; -- \n;"} {
+		tn := newTenant(t, newEngine(t), booksSchema)
+		s := &stream{tn: tn, rights: rights.NoSchema}
+		body := object{"batch": object{"steps": []object{
+			{"stmt": stmt(`SELECT value FROM generate_series(1, 20000)`)}, {"stmt": stmt(before + keysOff)}, {"stmt": stmt("BEGIN")},
+		}}}
+		_, err := s.cursor(t, body)
+		must(t, err)
+		s.want(`INSERT INTO entries(account, amount) VALUES (99, 1)`, "SQLITE_AUTH")
+		s.want(`PRAGMA foreign_keys`, "0")
+	}
+}
+
+const guardedSchema = `
+	CREATE TABLE posted(id INTEGER PRIMARY KEY, cents);
+	CREATE TABLE numbered(id INTEGER PRIMARY KEY, number UNIQUE, cents);
+	CREATE INDEX by_cents ON numbered(cents);
+	CREATE TABLE keyed(id PRIMARY KEY ON CONFLICT REPLACE, cents) WITHOUT ROWID;
+	CREATE TABLE drafts(id INTEGER PRIMARY KEY, cents);
+	CREATE TABLE total(cents NOT NULL DEFAULT 0 CHECK (cents >= 0));
+	CREATE TABLE latest(id INTEGER PRIMARY KEY, draft);
+	INSERT INTO posted VALUES (1, 100); INSERT INTO numbered VALUES (1, 1, 100), (2, 2, 100); INSERT INTO keyed VALUES (1, 100);
+	INSERT INTO drafts VALUES (1, 100); INSERT INTO total VALUES (100); INSERT INTO latest VALUES (1, 1);
+	CREATE TRIGGER a BEFORE DELETE ON posted BEGIN SELECT RAISE(ABORT, 'posted'); END;
+	CREATE TRIGGER b AFTER DELETE ON numbered BEGIN SELECT RAISE(ABORT, 'posted'); END;
+	CREATE TRIGGER c BEFORE DELETE ON keyed BEGIN SELECT RAISE(ABORT, 'posted'); END;
+	CREATE TRIGGER d AFTER INSERT ON drafts BEGIN UPDATE total SET cents = cents + new.cents; REPLACE INTO latest VALUES (1, new.id); END;
+	CREATE TRIGGER e AFTER DELETE ON latest BEGIN SELECT 1; END;`
+
+const guardedState = `SELECT (SELECT group_concat(id || ':' || cents) FROM posted), (SELECT group_concat(id || ':' || cents) FROM numbered),
+	(SELECT group_concat(id || ':' || cents) FROM keyed), (SELECT count(*) FROM drafts), cents, integrity_check FROM total, pragma_integrity_check`
+
+// A full token runs each statement first, so that it is prepared, and again afterwards.
+func TestNoPolicyOnConflictsTakesALimitedTokenAroundATrigger(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), guardedSchema)
+	before := tn.stream().run(guardedState).told()
+	const silent = "without firing its DELETE triggers"
+	for sql, want := range map[string]string{
+		`REPLACE INTO posted VALUES (1, 5)`:                                            silent,
+		`INSERT OR REPLACE INTO posted VALUES (2, 5), (1, 5) RETURNING id`:             silent,
+		`REPLACE INTO posted SELECT * FROM latest`:                                     silent,
+		`REPLACE INTO numbered VALUES (1, 7, 5)`:                                       silent,
+		`REPLACE INTO numbered VALUES (7, 1, 5)`:                                       silent,
+		`REPLACE INTO numbered VALUES (7, 1, 5) ON CONFLICT (id) DO UPDATE SET id = 8`: silent,
+		`UPDATE OR REPLACE numbered SET number = 1 WHERE id = 2`:                       silent,
+		`UPDATE OR REPLACE numbered SET id = 1 WHERE id = 2`:                           silent,
+		`INSERT INTO keyed VALUES (1, 5)`:                                              silent,
+		`INSERT OR IGNORE INTO drafts VALUES (2, -500)`:                                "CHECK constraint failed",
+		`INSERT OR FAIL INTO drafts VALUES (2, -500)`:                                  "CHECK constraint failed",
+		`INSERT OR REPLACE INTO drafts VALUES (2, NULL)`:                               "NOT NULL constraint failed",
+	} {
+		full, limited := tn.stream(), &stream{tn: tn, rights: rights.NoSchema}
+		for range 2 {
+			full.want("BEGIN IMMEDIATE", "")
+			if got := full.run(sql); full.run(guardedState).told() == before {
+				t.Errorf("with all rights, %s gave %q and changed nothing", sql, got.told())
+			}
+			full.want("ROLLBACK", "")
+			limited.want("BEGIN IMMEDIATE", "")
+			if got := limited.run(sql).told(); !strings.Contains(got, want) {
+				t.Errorf("%s gave %q", sql, got)
+			}
+			limited.want("COMMIT", "")
+			equal(t, tn.stream().run(guardedState).told(), before)
+		}
+	}
+}
+
+func TestALimitedTokensUpsertsWork(t *testing.T) {
+	t.Parallel()
+	s := &stream{tn: newTenant(t, newEngine(t), guardedSchema), rights: rights.NoSchema}
+	s.script(`INSERT INTO posted VALUES (1, 5) ON CONFLICT (id) DO UPDATE SET cents = excluded.cents;
+		INSERT INTO posted VALUES (1, 6) ON CONFLICT DO NOTHING;
+		INSERT OR IGNORE INTO posted VALUES (1, 7);
+		REPLACE INTO posted VALUES (2, 8);
+		REPLACE INTO numbered VALUES (1, 9, 9) ON CONFLICT (id) DO UPDATE SET id = 3, cents = 9;
+		INSERT INTO keyed VALUES (2, 10);
+		INSERT OR IGNORE INTO drafts VALUES (1, 1), (2, 1);
+		REPLACE INTO drafts VALUES (1, 2)`)
+	s.want(guardedState, "1:5,2:8,3:9,2:100,1:100,2:10,2,103,ok")
+	s.script("PRAGMA recursive_triggers = ON")
+	equal(t, strings.HasSuffix(s.run(`REPLACE INTO posted VALUES (1, 0)`).told(), "posted"), true)
+}
