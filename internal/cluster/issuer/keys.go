@@ -14,6 +14,8 @@ import (
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/go-jose/go-jose/v4"
+
+	"paddock/internal/base/outside"
 )
 
 const (
@@ -57,10 +59,10 @@ func inTheClear(text string) (bool, error) {
 }
 
 // A boundedTransport cuts off long answers.
-type boundedTransport struct{}
+type boundedTransport struct{ inner http.RoundTripper }
 
-func (boundedTransport) RoundTrip(r *http.Request) (*http.Response, error) {
-	response, err := http.DefaultTransport.RoundTrip(r)
+func (t boundedTransport) RoundTrip(r *http.Request) (*http.Response, error) {
+	response, err := t.inner.RoundTrip(r)
 	if err == nil {
 		response.Body = http.MaxBytesReader(nil, response.Body, maxAnswer)
 	}
@@ -68,7 +70,7 @@ func (boundedTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 var client = &http.Client{
-	Transport: boundedTransport{},
+	Transport: boundedTransport{outside.NewTransport()},
 	CheckRedirect: func(*http.Request, []*http.Request) error {
 		return errors.New("it redirects, which might lead off TLS")
 	},

@@ -17,6 +17,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go/logging"
 	lru "github.com/hashicorp/golang-lru/v2"
+
+	"paddock/internal/base/outside"
 )
 
 func connect(ctx context.Context, location string, options ...func(*config.LoadOptions) error) (*Storage, error) {
@@ -26,10 +28,7 @@ func connect(ctx context.Context, location string, options ...func(*config.LoadO
 	}
 	transport := awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) {
 		t.MaxConnsPerHost, t.MaxIdleConnsPerHost, t.MaxIdleConns = maxConnections, maxConnections, maxConnections
-		// With HTTP/2 all requests would share one connection, and a retry couldn't leave a dead one.
-		t.Protocols = new(http.Protocols)
-		t.Protocols.SetHTTP1(true)
-		t.TLSClientConfig.NextProtos = []string{"http/1.1"}
+		outside.Configure(t)
 	})
 	configure := func(ctx context.Context) (aws.Config, error) {
 		return config.LoadDefaultConfig(ctx, append(options, config.WithHTTPClient(transport))...)

@@ -2,7 +2,6 @@ package keys
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"paddock/api"
@@ -129,7 +128,7 @@ func (r *Ring) Rewrap(ctx context.Context, record Record, to Wrapping, warn Warn
 func (r *Ring) rewrap(ctx context.Context, record Record, to Wrapping, why purpose, warn Warning) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*callWait)
 	defer cancel()
-	key, err := r.services.unwrap(ctx, record, why) // and not from memory, or a customer's denial could be evaded
+	key, err := r.services.unwrap(ctx, &record, why) // and not from memory, or a customer's denial could be evaded
 	if err != nil {
 		return err
 	}
@@ -175,7 +174,7 @@ func (r *Ring) NewSample(ctx context.Context, master string) (Sample, error) {
 	ctx, cancel := context.WithTimeout(ctx, callWait)
 	defer cancel()
 	key := crypt.NewKey()
-	wrapped, err := r.services.client.Wrap(ctx, u, key)
+	wrapped, _, err := r.services.client.Wrap(ctx, u, key)
 	return Sample{master, key.ID(), wrapped}, err
 }
 
@@ -185,24 +184,7 @@ func (r *Ring) Try(ctx context.Context, s Sample) error {
 	if err == nil {
 		ctx, cancel := context.WithTimeout(ctx, callWait)
 		defer cancel()
-		_, err = r.services.client.Unwrap(ctx, u, s.Wrapped, s.ID)
+		_, _, err = r.services.client.Unwrap(ctx, u, s.Wrapped, s.ID)
 	}
 	return err
-}
-
-var errNoRecord = errors.New("the key's record has gone")
-
-// Shred destroys a wrapped key (K2). The caller has listed it, and then made sure by a claim of the name that no tenant has it or can get it.
-func (r *Ring) Shred(ctx context.Context, record Record) (shredded Record, _ error) {
-	_, err := storage.Update(ctx, r.cfg.Storage, record.Name, func(_ lease.Number, head lease.Head) (_ lease.Head, err error) {
-		if head.Lease == 0 {
-			return head, errNoRecord
-		}
-		if shredded, err = Parse(record.Name, head); err != nil || shredded.Shredded {
-			return head, err
-		}
-		shredded = Record{Name: record.Name, Tenant: head.Tenant, At: r.after(shredded.At), Shredded: true, Converted: shredded.Converted}
-		return shredded.Head(), nil
-	})
-	return shredded, err
 }

@@ -8,6 +8,7 @@
 package keys
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -36,6 +37,8 @@ type Record struct {
 
 	Wrapping
 	Wrapped []byte `json:"wrapped,omitempty"`
+	// By is what really wrapped it. Release 0.6.0 noted none: see [Record.version].
+	By kms.Version `json:"by,omitempty"`
 	// From is the name of the tenant that this one is a fork of.
 	From string `json:"from,omitempty"`
 	// Converted says that the tenant, or the one that it is a copy of, was stored in the clear before it had the key.
@@ -169,8 +172,17 @@ func (r Record) ShreddedError() error {
 	return api.Errorf(api.KeyDenied, "%s was shredded at %s, so nothing can read it", r.TenantName(), r.At.UTC().Format(time.RFC3339))
 }
 
-// Unwrap asks the record's key service for its key, at once. Its errors are as those of [Ring.Key].
-func (r Record) Unwrap(ctx context.Context, client *kms.Client) (*crypt.Key, error) {
+// version returns "" if only the key service can tell.
+func (r Record) version() kms.Version {
+	if r.By != "" {
+		return r.By
+	}
+	u, _ := kms.Parse(r.KMS) // a wrong one has no scheme that tells
+	return u.VersionOf(r.Wrapped)
+}
+
+// Unwrap asks the record's key service for its key, at once, and sets By. Its errors are as those of [Ring.Key].
+func (r *Record) Unwrap(ctx context.Context, client *kms.Client) (*crypt.Key, error) {
 	if r.Shredded {
 		return nil, r.ShreddedError()
 	}
@@ -178,7 +190,8 @@ func (r Record) Unwrap(ctx context.Context, client *kms.Client) (*crypt.Key, err
 	if err != nil {
 		return nil, err
 	}
-	key, err := client.Unwrap(ctx, u, r.Wrapped, r.ID())
+	key, by, err := client.Unwrap(ctx, u, r.Wrapped, r.ID())
+	r.By = cmp.Or(by, r.By)
 	return key, explain(r.TenantName(), err)
 }
 

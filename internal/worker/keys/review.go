@@ -1,11 +1,10 @@
 package keys
 
 import (
+	"bytes"
 	"context"
-	"errors"
 	"maps"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -14,14 +13,13 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/base/parallel"
 	"paddock/internal/storage"
-	"paddock/internal/worker/keys/kms"
 )
 
 // This file decides which keys stay in memory.
 
 const (
 	reviewEvery = 2 * time.Second
-	// checkEvery is how often a master key that is in use is tried. A review takes up to two calls' time, so a denial closes its tenants within 40 s.
+	// checkEvery is how often a master key that is in use is tried. A check takes up to three calls' time, so a denial closes its tenants within a minute.
 	checkEvery = 20 * time.Second
 	// keepFor is how long a key that nothing needs stays.
 	keepFor = 20 * time.Second
@@ -63,30 +61,32 @@ func (r *Ring) Review(ctx context.Context, users Users, now time.Time) {
 		return
 	}
 	defer users.Withdrawn()
-	inUse, byMaster := users.InUse(), map[string][]*held{}
-	for _, h := range all {
+	inUse := users.InUse()
+	all = slices.DeleteFunc(all, func(h *held) bool {
 		if h.used.Swap(false) || inUse[h.key.ID()] {
 			h.usedAt = now
-		} else if now.Sub(h.usedAt) >= keepFor && !users.Holds(r.recordOf(h).TenantName()) {
-			r.drop(h)
 		}
-	}
+		return now.Sub(h.usedAt) >= keepFor && !users.Holds(r.recordOf(h).TenantName()) && r.drop(h)
+	})
 	r.rereadChanged(ctx, all)
-	due := map[string]bool{}
+	byMaster, due := map[master][]*held{}, map[master]bool{}
 	for _, h := range all {
-		master := r.recordOf(h).KMS
-		byMaster[master] = append(byMaster[master], h)
-		if h.usedAt.After(r.checked[master]) && now.Sub(r.checked[master]) >= checkEvery && h.key.Withdrawn() == nil {
-			due[master] = true
+		if h.key.Withdrawn() != nil {
+			continue
+		}
+		m := masterOf(r.recordOf(h))
+		byMaster[m] = append(byMaster[m], h)
+		if h.usedAt.After(r.checked[m]) && now.Sub(r.checked[m]) >= checkEvery {
+			due[m] = true
 		}
 	}
-	maps.DeleteFunc(r.checked, func(master string, _ time.Time) bool { return byMaster[master] == nil })
+	maps.DeleteFunc(r.checked, func(m master, _ time.Time) bool { return byMaster[m] == nil })
 	var mu sync.Mutex
-	_ = parallel.Each(checksAtOnce, slices.Collect(maps.Keys(due)), func(master string) error {
-		if r.check(ctx, byMaster[master]) {
+	_ = parallel.Each(checksAtOnce, slices.Collect(maps.Keys(due)), func(m master) error {
+		if r.check(ctx, byMaster[m]) {
 			mu.Lock()
 			defer mu.Unlock()
-			r.checked[master] = now
+			r.checked[m] = now
 		}
 		return nil
 	})
@@ -99,14 +99,16 @@ func (r *Ring) recordOf(h *held) Record {
 }
 
 // drop spares a key that has just been asked for, since a database may be about to open with it.
-func (r *Ring) drop(h *held) {
+func (r *Ring) drop(h *held) (dropped bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !h.used.Load() {
+	if dropped = !h.used.Load(); dropped {
 		delete(r.held, h.key.ID())
 	}
+	return dropped
 }
 
+// withdrawKey is only for an entry that is in the ring, or has been withdrawn. Only a review takes one out.
 func (r *Ring) withdrawKey(h *held, why error) {
 	if h.key.Withdrawn() != nil {
 		return
@@ -159,6 +161,9 @@ func (r *Ring) reread(ctx context.Context, some []*held) {
 		}
 		r.mu.Lock()
 		defer r.mu.Unlock()
+		if bytes.Equal(record.Wrapped, h.record.Wrapped) {
+			record.By = h.record.By
+		}
 		h.record, h.changes = record, changes
 		return nil
 	})
@@ -188,35 +193,4 @@ func (r *Ring) readAgain(ctx context.Context, was Record) (Record, error) {
 		return was, err
 	}
 	return Parse(was.Name, head)
-}
-
-// check tries the master key of some keys, on one of them. It says whether that settles it until the next check is due.
-func (r *Ring) check(ctx context.Context, keys []*held) bool {
-	calling, cancel := context.WithTimeout(ctx, callWait)
-	defer cancel()
-	one := keys[rand.N(len(keys))]
-	tried := r.recordOf(one)
-	_, err := r.services.unwrap(calling, tried, forChecks)
-	switch {
-	case errors.Is(err, kms.ErrRetired):
-		keys = []*held{one}
-	case !errors.Is(err, kms.ErrDenied):
-		if err != nil && ctx.Err() == nil {
-			r.cfg.Logger.Warn("a master key can't be checked; its open tenants go on", "kms", tried.KMS, "err", err)
-		}
-		return true
-	}
-	r.cfg.Logger.Warn("a master key is denied, so its tenants close", "kms", tried.KMS, "err", err)
-	denial, _ := errors.AsType[serviceError](err)
-	before := map[*held]time.Time{}
-	for _, h := range keys {
-		before[h] = r.recordOf(h).At
-	}
-	r.reread(ctx, keys) // a key may have been wrapped again. If storage can't say so, the denial stands
-	for _, h := range keys {
-		if now := r.recordOf(h); now.At.Equal(before[h]) {
-			r.withdrawKey(h, explain(now.TenantName(), denial.cause))
-		}
-	}
-	return false
 }

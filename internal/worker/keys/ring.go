@@ -62,7 +62,7 @@ type Ring struct {
 	held     map[crypt.KeyID]*held
 	failures map[crypt.KeyID]failure
 
-	checked  map[string]time.Time // when each master key was last found allowed. Only [Ring.Review] uses it
+	checked  map[master]time.Time // when each was last found allowed. Only [Ring.Review] uses it
 	era      uint32               // of the last review
 	withdraw prometheus.Counter
 }
@@ -87,7 +87,7 @@ type failure struct {
 // New returns an empty ring. It is of no use for long without [Ring.Run].
 func New(cfg Config) *Ring {
 	metrics := promauto.With(cfg.Metrics)
-	r := &Ring{cfg: cfg, services: newServices(cfg.Workers, metrics), held: map[crypt.KeyID]*held{}, failures: map[crypt.KeyID]failure{}, checked: map[string]time.Time{}}
+	r := &Ring{cfg: cfg, services: newServices(cfg.Workers, metrics), held: map[crypt.KeyID]*held{}, failures: map[crypt.KeyID]failure{}, checked: map[master]time.Time{}}
 	r.withdraw = metrics.NewCounter(prometheus.CounterOpts{Name: "paddock_keys_withdrawn_total", Help: "Tenants' keys that this worker gave up, since they were denied or shredded."})
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "paddock_keys_held", Help: "Tenants' keys in this worker's memory."}, func() float64 {
 		r.mu.RLock()
@@ -164,7 +164,7 @@ func (r *Ring) fetch(ctx context.Context, name string, id crypt.KeyID, holders [
 	record, err := read(ctx, r.cfg.Storage, name)
 	var key *crypt.Key
 	if err == nil {
-		key, err = r.services.unwrap(ctx, record, forTenants)
+		key, err = r.services.unwrap(ctx, &record, forTenants)
 	}
 	if err != nil {
 		r.mu.Lock()

@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -138,9 +139,11 @@ func TestEightThousandFailoversCallNoKeyService(t *testing.T) {
 	w := newWorld(t)
 	members, writer := []lease.Member{{Node: "writer"}, {Node: "standby"}}, w.ring("writer")
 	all := make([]*crypt.Key, 8000)
+	all[0] = w.mint("t0", Origin{}) // the oldest, on which the master key is checked
+	minting := w.aws.Calls()
 	for i := range all {
-		all[i] = crypt.NewKey()
-		writer.keep(all[i], Record{Name: NameOf(fmt.Sprint("t", i), all[i].ID()), Wrapping: Wrapping{KMS: w.master("first")}}, 0)
+		all[i] = cmp.Or(all[i], crypt.NewKey())
+		writer.keep(all[i], Record{Name: NameOf(fmt.Sprint("t", i), all[i].ID()), At: w.now.Add(time.Hour), Wrapping: Wrapping{KMS: w.master("first")}}, 0)
 		writer.Give(all[i], members)
 	}
 	for w.ring("standby").Held(all[len(all)-1].ID()) == nil {
@@ -157,8 +160,8 @@ func TestEightThousandFailoversCallNoKeyService(t *testing.T) {
 			}
 		}
 	}
-	if calls := w.aws.Calls() - checks; calls > 0 || checks > 1 {
-		t.Errorf("the failovers made %d calls, and the standby %d before", calls, checks)
+	if calls := w.aws.Calls() - checks; calls > 0 || checks > minting+1 {
+		t.Errorf("the failovers made %d calls, and the standby %d before", calls, checks-minting)
 	}
 	for range 2 {
 		w.review("standby", false)
@@ -225,6 +228,59 @@ func TestOnlyADenialOfItsPresentMasterKeyWithdrawsAKey(t *testing.T) {
 	w.aws.Fail("customer", "AccessDeniedException")
 	if w.review("writer", false, own); api.CodeOf(own.Withdrawn()) != api.KeyDenied {
 		t.Fatalf("the writer still checks the earlier master key: %v", own.Withdrawn())
+	}
+}
+
+func TestEachKeyIsJudgedByWhatReallyWrappedIt(t *testing.T) {
+	w := newWorld(t)
+	alias := Origin{KMS: w.master("alias/books")}
+	w.aws.Point("alias/books", "last-year")
+	earlier := w.mint("earlier", alias)
+	w.aws.Point("alias/books", "this-year")
+	damaged, sound := w.mint("damaged", alias), w.mint("sound", alias)
+	w.aws.Fail("last-year", "DisabledException")
+	if w.review("writer", false, earlier, damaged, sound); earlier.Withdrawn() == nil || damaged.Withdrawn() != nil || sound.Withdrawn() != nil {
+		t.Fatalf("after the alias's earlier key was disabled: %v, %v, %v", earlier.Withdrawn(), damaged.Withdrawn(), sound.Withdrawn())
+	}
+
+	r := w.stored("damaged", damaged)
+	r.Wrapped[0]++
+	w.replace(r)
+	w.changed("damaged")
+	if w.review("writer", false, damaged, sound); api.CodeOf(damaged.Withdrawn()) != api.KeyDenied || sound.Withdrawn() != nil {
+		t.Fatalf("after one wrapped key was damaged: %v, %v", damaged.Withdrawn(), sound.Withdrawn())
+	}
+
+	second := w.mint("second", alias)
+	w.aws.Fail("this-year", "InvalidCiphertextException") // as from another key that has taken its name
+	if w.review("writer", false, sound, second); api.CodeOf(sound.Withdrawn()) != api.KeyDenied || api.CodeOf(second.Withdrawn()) != api.KeyDenied {
+		t.Fatalf("after the master key was replaced: %v, %v", sound.Withdrawn(), second.Withdrawn())
+	}
+}
+
+func (w *world) replace(r Record) {
+	_, err := storage.Update(w.Context(), w.storage, r.Name, func(lease.Number, lease.Head) (lease.Head, error) { return r.Head(), nil })
+	w.must(err)
+}
+
+func TestAKeyThatComesBackDuringACheckIsCheckedToo(t *testing.T) {
+	w := newWorld(t)
+	open, idle := w.mint("open", Origin{}), w.mint("idle", Origin{})
+	w.review("writer", false, open)
+	var woken *crypt.Key
+	writer := w.ring("writer")
+	writer.cfg.Storage = storage.Intercept(w.storage, func(ctx context.Context, call storage.Call, run func(context.Context) error) error {
+		if call.Name == NameOf("open", open.ID()) && woken == nil { // the check has begun
+			again, _ := crypt.KeyOf(idle.Secret())
+			woken = writer.keep(again, w.stored("idle", idle), 0)
+		}
+		return run(ctx)
+	})
+	w.changed("open")
+	w.aws.Fail("first", "DisabledException")
+	w.review("writer", false, open)
+	if w.review("writer", false, woken); woken == idle || woken.Withdrawn() == nil {
+		t.Error("a tenant that woke during the check outlives the denial")
 	}
 }
 

@@ -92,7 +92,7 @@ func (s *services) note(began time.Time, err error) {
 	s.seconds.Add(time.Since(began).Seconds())
 }
 
-func (s *services) unwrap(ctx context.Context, r Record, why purpose) (*crypt.Key, error) {
+func (s *services) unwrap(ctx context.Context, r *Record, why purpose) (*crypt.Key, error) {
 	if r.Shredded {
 		return nil, r.ShreddedError()
 	}
@@ -117,7 +117,7 @@ func (s *services) wrap(ctx context.Context, r Record, key *crypt.Key, to Wrappi
 	}
 	if r.Wrapping = to; err == nil {
 		began := time.Now()
-		r.Wrapped, err = s.client.Wrap(ctx, u, key)
+		r.Wrapped, r.By, err = s.client.Wrap(ctx, u, key)
 		s.note(began, err)
 	}
 	return r, explain(r.TenantName(), err)

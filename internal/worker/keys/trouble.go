@@ -14,7 +14,7 @@ const maxTroubles = 100
 
 // Probe asks the key service for a record's key, even one that is in memory, and doesn't keep it. Its errors are as those of [Ring.Key].
 func (r *Ring) Probe(ctx context.Context, record Record) error {
-	_, err := r.services.unwrap(ctx, record, forTenants)
+	_, err := r.services.unwrap(ctx, &record, forTenants)
 	return err
 }
 

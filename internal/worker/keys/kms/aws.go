@@ -4,8 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"net/url"
+	"regexp"
+	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws/arn"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
@@ -24,7 +25,7 @@ func regionOf(key string) string {
 
 // openAWS uses the credentials that the SDK finds, as S3 does.
 func openAWS(ctx context.Context, options url.Values) (service, error) {
-	connections := awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) { t.MaxIdleConnsPerHost = idleConnections })
+	connections := awshttp.NewBuildableClient().WithTransportOptions(configure)
 	cfg, err := config.LoadDefaultConfig(ctx, config.WithRegion(options.Get("region")), config.WithHTTPClient(connections))
 	if err != nil {
 		return nil, err
@@ -48,13 +49,27 @@ func (a aws) wrap(ctx context.Context, key string, secret []byte) ([]byte, error
 }
 
 // unwrap leaves it to the wrapped key to name its master key, so an alias may have been pointed at another since.
-func (a aws) unwrap(ctx context.Context, _ string, wrapped []byte) ([]byte, error) {
+func (a aws) unwrap(ctx context.Context, _ string, wrapped []byte) ([]byte, Version, error) {
 	out, err := a.client.Decrypt(ctx, &awskms.DecryptInput{CiphertextBlob: wrapped})
 	if err != nil {
-		return nil, awsError(err)
+		return nil, "", awsError(err)
 	}
-	return out.Plaintext, nil
+	if out.KeyId == nil {
+		return nil, "", errors.New("the answer from AWS KMS doesn't name its key")
+	}
+	return out.Plaintext, awsVersion(*out.KeyId), nil
 }
+
+// awsVersion takes a key's id or its ARN.
+func awsVersion(key string) Version { return Version("key " + key[strings.LastIndex(key, "/")+1:]) }
+
+var (
+	// deniedState matches the messages of KMSInvalidStateException that are about the key. For a key in a custom key store,
+	// every failure of that store has the same code.
+	deniedState = regexp.MustCompile(`(?i)pending ?(replica ?)?deletion|pending ?import|\b(is|was|been) disabled|not enabled|denied access|(cannot|can't|could not) find the external key([.,]|$)`)
+	// arns name the account, which clients needn't see.
+	arns = regexp.MustCompile(`arn:\S+`)
+)
 
 // awsError passes over the errors of other services, such as the one that gives the credentials.
 func awsError(err error) error {
@@ -68,7 +83,12 @@ func awsError(err error) error {
 		return err
 	}
 	switch refusal.ErrorCode() {
-	case "AccessDeniedException", "DisabledException", "KMSInvalidStateException", "NotFoundException":
+	case "KMSInvalidStateException":
+		err = fmt.Errorf("%s from AWS KMS: %.300s", refusal.ErrorCode(), arns.ReplaceAllString(refusal.ErrorMessage(), "the key"))
+		if deniedState.MatchString(refusal.ErrorMessage()) {
+			return fmt.Errorf("%w (%w)", ErrDenied, err)
+		}
+	case "AccessDeniedException", "DisabledException", "NotFoundException":
 		return fmt.Errorf("%w (%s from AWS KMS)", ErrDenied, refusal.ErrorCode()) // its message names the account, which clients needn't see
 	case "InvalidCiphertextException", "IncorrectKeyException":
 		return fmt.Errorf("%w (%s from AWS KMS)", ErrWrong, refusal.ErrorCode())

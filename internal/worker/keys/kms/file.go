@@ -45,14 +45,14 @@ func (f files) wrap(_ context.Context, path string, secret []byte) ([]byte, erro
 	return master.Encrypt(nil, secret, nil), nil
 }
 
-func (f files) unwrap(_ context.Context, path string, wrapped []byte) ([]byte, error) {
+func (f files) unwrap(_ context.Context, path string, wrapped []byte) ([]byte, Version, error) {
 	master, err := f.master(path)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	secret, err := master.Decrypt(nil, wrapped, nil)
 	if err != nil {
-		return nil, ErrWrong
+		return nil, "", ErrWrong
 	}
-	return secret, nil
+	return secret, Version("file " + master.ID().String()), nil
 }

@@ -1,6 +1,6 @@
 // Package kms has tenants' keys wrapped and unwrapped by a master key, which a URL names: in Vault, in AWS KMS, or in a file.
 //
-// Its callers close a tenant for [ErrDenied], so only a service's own word about the master key gives that. A lapsed
+// Its callers close a tenant for an error that is [Refused], so only a service's own word about a key gives one. A lapsed
 // credential, a throttle, a gateway's error page and silence are all ordinary errors.
 package kms
 
@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
@@ -15,6 +16,7 @@ import (
 	"sync"
 
 	"paddock/internal/base/crypt"
+	"paddock/internal/base/outside"
 )
 
 var (
@@ -29,6 +31,14 @@ var (
 // Refused says whether an error will come again until somebody acts.
 func Refused(err error) bool {
 	return errors.Is(err, ErrDenied) || errors.Is(err, ErrRetired) || errors.Is(err, ErrWrong)
+}
+
+// idleConnections to one service are kept, so that a burst of wakes makes no handshakes.
+const idleConnections = 64
+
+func configure(t *http.Transport) {
+	outside.Configure(t)
+	t.MaxIdleConnsPerHost = idleConnections
 }
 
 // DefaultRate is a fifth of the quota that AWS KMS gives an account in most regions.
@@ -79,6 +89,9 @@ func Parse(text string) (u URL, err error) {
 		}
 		u.options.Del("rate")
 	}
+	if u.options.Get("engine") == defaultEngine {
+		u.options.Del("engine")
+	}
 	if region := regionOf(u.key); scheme == "awskms" && region != "" && !u.options.Has("region") {
 		u.options.Set("region", region)
 	}
@@ -97,7 +110,7 @@ func Same(a, b string) bool {
 
 type service interface {
 	wrap(ctx context.Context, key string, secret []byte) ([]byte, error)
-	unwrap(ctx context.Context, key string, wrapped []byte) ([]byte, error)
+	unwrap(ctx context.Context, key string, wrapped []byte) ([]byte, Version, error)
 }
 
 // A Client keeps its connections to services. The zero Client is ready, and it is safe for concurrent use.
@@ -123,30 +136,29 @@ func (c *Client) service(ctx context.Context, u URL) (s service, err error) {
 }
 
 // Wrap makes two calls, since it returns only what it has seen unwrapped again.
-func (c *Client) Wrap(ctx context.Context, u URL, key *crypt.Key) ([]byte, error) {
+func (c *Client) Wrap(ctx context.Context, u URL, key *crypt.Key) (wrapped []byte, by Version, _ error) {
 	s, err := c.service(ctx, u)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
-	wrapped, err := s.wrap(ctx, u.key, key.Secret())
-	if err == nil {
-		_, err = c.Unwrap(ctx, u, wrapped, key.ID())
+	if wrapped, err = s.wrap(ctx, u.key, key.Secret()); err == nil {
+		_, by, err = c.Unwrap(ctx, u, wrapped, key.ID())
 	}
-	return wrapped, err
+	return wrapped, by, err
 }
 
 // Unwrap returns the key with that id, and no other.
-func (c *Client) Unwrap(ctx context.Context, u URL, wrapped []byte, id crypt.KeyID) (*crypt.Key, error) {
+func (c *Client) Unwrap(ctx context.Context, u URL, wrapped []byte, id crypt.KeyID) (*crypt.Key, Version, error) {
 	s, err := c.service(ctx, u)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
-	secret, err := s.unwrap(ctx, u.key, wrapped)
+	secret, by, err := s.unwrap(ctx, u.key, wrapped)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	if key, err := crypt.KeyOf(secret); err == nil && key.ID() == id {
-		return key, nil
+		return key, by, nil
 	}
-	return nil, fmt.Errorf("%w: it gave another key", ErrWrong)
+	return nil, "", fmt.Errorf("%w: it gave another key", ErrWrong)
 }

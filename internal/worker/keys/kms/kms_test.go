@@ -3,11 +3,14 @@ package kms
 import (
 	"bytes"
 	"crypto/rand"
+	"crypto/tls"
+	"encoding/pem"
 	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -23,20 +26,20 @@ func wrapped(t *testing.T, master string) (expect func(what string, want error))
 		t.Fatal(err)
 	}
 	key := crypt.NewKey()
-	blob, err := new(Client).Wrap(t.Context(), u, key)
-	if err != nil || bytes.Contains(blob, key.Secret()) {
+	blob, by, err := new(Client).Wrap(t.Context(), u, key)
+	if err != nil || bytes.Contains(blob, key.Secret()) || by == "" || !slices.Contains([]Version{"", by}, u.VersionOf(blob)) {
 		t.Fatalf("wrapping gave %q, %v", blob, err)
 	}
 	changed := bytes.Clone(blob)
 	changed[len(changed)/2] = map[bool]byte{true: 'B', false: 'A'}[changed[len(changed)/2] == 'A']
-	_, changedErr := new(Client).Unwrap(t.Context(), u, changed, key.ID())
-	_, otherErr := new(Client).Unwrap(t.Context(), u, blob, crypt.NewKey().ID())
+	_, _, changedErr := new(Client).Unwrap(t.Context(), u, changed, key.ID())
+	_, _, otherErr := new(Client).Unwrap(t.Context(), u, blob, crypt.NewKey().ID())
 	if !errors.Is(changedErr, ErrWrong) || !errors.Is(otherErr, ErrWrong) {
 		t.Errorf("a changed byte gave %v, and another key's record %v", changedErr, otherErr)
 	}
 	return func(what string, want error) {
 		t.Helper()
-		got, err := new(Client).Unwrap(t.Context(), u, blob, key.ID())
+		got, _, err := new(Client).Unwrap(t.Context(), u, blob, key.ID())
 		if err != nil && !Refused(err) {
 			err = errors.Join(errOther, err)
 		}
@@ -65,6 +68,17 @@ func TestOnlyVaultsOwnWordIsADenial(t *testing.T) {
 	old("retiring the version", ErrRetired)
 	v.Destroy("gone")
 	gone("a deletion", ErrDenied)
+	t.Setenv("VAULT_TOKEN", "")
+	books("a proxy that hasn't logged in", errOther)
+	t.Setenv("VAULT_TOKEN", v.BareToken())
+	v.Deny("books")
+	books("a policy, for a token that may not look itself up", ErrDenied)
+	v.Deny()
+	t.Setenv("VAULT_TOKEN", v.Token)
+	v.Write("transit/keys/gone")
+	gone("a new key of that name", ErrWrong)
+	v.Unmount()
+	books("removing the engine", ErrDenied)
 	v.Write("auth/token/revoke", "token", v.Token)
 	books("a token that has ended", errOther)
 	v.Write("sys/seal")
@@ -82,13 +96,39 @@ func TestOnlyTheWordOfAWSIsADenial(t *testing.T) {
 	a := kmstest.StartAWS(t)
 	expect := wrapped(t, a.URL("alias/books"))
 	for code, want := range map[string]error{
-		"": nil, "AccessDeniedException": ErrDenied, "DisabledException": ErrDenied, "KMSInvalidStateException": ErrDenied, "NotFoundException": ErrDenied,
+		"": nil, "AccessDeniedException": ErrDenied, "DisabledException": ErrDenied, "NotFoundException": ErrDenied,
+		"KMSInvalidStateException: arn:aws:kms:eu-west-1:1:key/a is pending deletion.": ErrDenied, "KMSInvalidStateException: arn:aws:kms:eu-west-1:1:key/a is pending import.": ErrDenied,
+		"KMSInvalidStateException: the external key store proxy denied access to the operation": ErrDenied, "KMSInvalidStateException: the external key store proxy is busy": errOther,
 		"ThrottlingException": errOther, "ExpiredTokenException": errOther, "UnrecognizedClientException": errOther, "KeyUnavailableException": errOther,
 	} {
 		a.Fail("alias/books", code)
 		before := a.Calls()
 		if expect(code, want); a.Calls() != before+1 {
 			t.Errorf("%s led to %d calls", code, a.Calls()-before)
+		}
+	}
+}
+
+func TestNoCallSharesItsConnection(t *testing.T) {
+	protocols := make(chan int, 2)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		protocols <- r.ProtoMajor
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	server.EnableHTTP2, server.TLS = true, &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
+	server.StartTLS()
+	defer server.Close()
+	authority := filepath.Join(t.TempDir(), "ca")
+	if err := os.WriteFile(authority, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for name, value := range map[string]string{"VAULT_ADDR": server.URL, "VAULT_AGENT_ADDR": "", "VAULT_CACERT": authority, "AWS_CA_BUNDLE": authority} {
+		t.Setenv(name, value)
+	}
+	for _, master := range []string{"hashivault://books", "awskms://books?region=eu-west-1&endpoint=" + server.URL} {
+		u, _ := Parse(master)
+		if _, _, err := new(Client).Wrap(t.Context(), u, crypt.NewKey()); len(protocols) != 1 || <-protocols != 1 {
+			t.Errorf("%s wasn't called by HTTP/1: %v", master, err)
 		}
 	}
 }

@@ -10,13 +10,13 @@ import (
 	"net/url"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 
 	vault "github.com/hashicorp/vault/api"
 )
 
-// idleConnections to one service are kept, so that a burst of wakes makes no handshakes.
-const idleConnections = 64
+const defaultEngine = "transit"
 
 var vaultKey = regexp.MustCompile(`^\w([\w.-]*\w)?$`)
 
@@ -36,11 +36,9 @@ func openVault(_ context.Context, options url.Values) (service, error) {
 		return nil, config.Error
 	}
 	config.MaxRetries = 0 // callers keep to a rate
-	if transport, ok := config.HttpClient.Transport.(*http.Transport); ok {
-		transport.MaxIdleConnsPerHost = idleConnections
-	}
+	configure(config.HttpClient.Transport.(*http.Transport))
 	client, err := vault.NewClient(config)
-	return transit{client, cmp.Or(options.Get("engine"), "transit")}, err
+	return transit{client, cmp.Or(options.Get("engine"), defaultEngine)}, err
 }
 
 func (t transit) wrap(ctx context.Context, key string, secret []byte) ([]byte, error) {
@@ -48,15 +46,55 @@ func (t transit) wrap(ctx context.Context, key string, secret []byte) ([]byte, e
 	return []byte(wrapped), err
 }
 
-func (t transit) unwrap(ctx context.Context, key string, wrapped []byte) ([]byte, error) {
-	secret, err := t.call(ctx, "decrypt/"+key, "ciphertext", string(wrapped), "plaintext")
+func (t transit) unwrap(ctx context.Context, key string, wrapped []byte) ([]byte, Version, error) {
+	text, err := t.call(ctx, "decrypt/"+key, "ciphertext", string(wrapped), "plaintext")
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
-	return base64.StdEncoding.DecodeString(secret)
+	secret, err := base64.StdEncoding.DecodeString(text)
+	return secret, vaultVersion(t.engine, key, wrapped), err
 }
 
+// vaultVersion reads the start of what Vault has wrapped, which is like "vault:v2:".
+func vaultVersion(engine, key string, wrapped []byte) Version {
+	number, _, _ := strings.Cut(strings.TrimPrefix(string(wrapped), "vault:v"), ":")
+	return Version(fmt.Sprintf("%s/%s%s%.9s", strings.Trim(engine, "/"), key, versionMark, number))
+}
+
+// call takes a 403 for a denial only if it comes again after the credentials have proved good. Vault has the same words
+// for a request with no token, which a proxy sends until it has logged in.
 func (t transit) call(ctx context.Context, path, name, value, wanted string) (string, error) {
+	result, err := t.callOnce(ctx, path, name, value, wanted)
+	if !errors.Is(err, errForbidden) {
+		return result, err
+	}
+	if err := t.checkCredentials(ctx); err != nil {
+		return "", err
+	}
+	return t.callOnce(ctx, path, name, value, wanted)
+}
+
+var errForbidden = fmt.Errorf("%w", ErrDenied)
+
+// checkCredentials passes them if the question itself is barred, by a policy or by a gateway, or no denial could ever count.
+func (t transit) checkCredentials(ctx context.Context) error {
+	_, err := t.client.Auth().Token().LookupSelfWithContext(ctx)
+	refusal, refused := errors.AsType[*vault.ResponseError](err)
+	switch {
+	case !refused:
+		return err
+	case wordsOf(refusal) == "1 error occurred: * permission denied", // only a token that Vault knows gets as far as its policies
+		slices.Contains([]int{http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusNotImplemented}, refusal.StatusCode):
+		return nil
+	}
+	return fmt.Errorf("this process isn't logged in to Vault (status %d: %.200s)", refusal.StatusCode, wordsOf(refusal))
+}
+
+func wordsOf(e *vault.ResponseError) string {
+	return strings.Join(strings.Fields(strings.Join(e.Errors, "; ")), " ")
+}
+
+func (t transit) callOnce(ctx context.Context, path, name, value, wanted string) (string, error) {
 	answer, err := t.client.Logical().WriteWithContext(ctx, t.engine+"/"+path, map[string]any{name: value})
 	if refusal, ok := errors.AsType[*vault.ResponseError](err); ok {
 		return "", vaultError(refusal)
@@ -73,14 +111,16 @@ func (t transit) call(ctx context.Context, path, name, value, wanted string) (st
 
 // vaultError goes by the words, since Vault has no codes.
 func vaultError(e *vault.ResponseError) error {
-	words := strings.Join(strings.Fields(strings.Join(e.Errors, "; ")), " ")
+	words := wordsOf(e)
 	says := func(status int, text string) bool {
 		return !e.RawError && e.StatusCode == status && strings.Contains(words, text)
 	}
 	err := fmt.Errorf("status %d from Vault: %.200s", e.StatusCode, words)
 	switch {
 	case says(http.StatusForbidden, "invalid token"): // it has expired, or was revoked
-	case says(http.StatusForbidden, "permission denied"), says(http.StatusBadRequest, "encryption key not found"):
+	case says(http.StatusForbidden, "permission denied"):
+		return fmt.Errorf("%w (%w)", errForbidden, err)
+	case says(http.StatusBadRequest, "encryption key not found"), says(http.StatusNotFound, "no handler for route"): // the latter if its engine was removed
 		return fmt.Errorf("%w (%w)", ErrDenied, err)
 	case says(http.StatusBadRequest, "disallowed by policy"):
 		return fmt.Errorf("%w (%w)", ErrRetired, err)

@@ -1,6 +1,7 @@
 package kmstest
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/json"
 	"net/http"
@@ -19,6 +20,7 @@ type AWS struct {
 	mu      sync.Mutex
 	wrapped map[string]request
 	errors  map[string]string
+	aliases map[string]string
 	calls   int
 }
 
@@ -30,7 +32,7 @@ type request struct {
 
 // StartAWS runs one until the test ends.
 func StartAWS(t testing.TB) *AWS {
-	a := &AWS{wrapped: map[string]request{}, errors: map[string]string{}}
+	a := &AWS{wrapped: map[string]request{}, errors: map[string]string{}, aliases: map[string]string{}}
 	server := httptest.NewServer(a)
 	t.Cleanup(server.Close)
 	a.url = server.URL
@@ -42,11 +44,18 @@ func (a *AWS) URL(key string) string {
 	return "awskms://" + key + "?region=eu-west-1&endpoint=" + a.url
 }
 
-// Fail has calls for a key answered with an error's code, or with none if that is "".
+// Fail has calls for a key answered with an error's code, or with none if that is "". A colon and a message may follow the code.
 func (a *AWS) Fail(key, code string) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.errors[key] = code
+}
+
+// Point has an alias lead to a key.
+func (a *AWS) Point(alias, key string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.aliases[alias] = key
 }
 
 // Calls returns how many it has had.
@@ -64,12 +73,12 @@ func (a *AWS) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	a.calls++
 	known := true
 	if strings.HasSuffix(r.Header.Get("X-Amz-Target"), ".Encrypt") {
-		call.CiphertextBlob = []byte(rand.Text())
+		call.KeyID, call.CiphertextBlob = cmp.Or(a.aliases[call.KeyID], call.KeyID), []byte(rand.Text())
 		a.wrapped[string(call.CiphertextBlob)] = call
 	} else {
 		call, known = a.wrapped[string(call.CiphertextBlob)]
 	}
-	code := a.errors[call.KeyID]
+	code, message, _ := strings.Cut(a.errors[call.KeyID], ": ")
 	if err != nil || !known {
 		code = "InvalidCiphertextException"
 	}
@@ -79,5 +88,5 @@ func (a *AWS) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.WriteHeader(http.StatusBadRequest)
-	_ = json.NewEncoder(w).Encode(map[string]string{"__type": code, "message": "as the test has asked"})
+	_ = json.NewEncoder(w).Encode(map[string]string{"__type": code, "message": cmp.Or(message, "as the test has asked")})
 }

@@ -120,6 +120,16 @@ func (v *Vault) Destroy(key string) {
 	check(v.t, err)
 }
 
+// Unmount removes the engine, with all its keys.
+func (v *Vault) Unmount() { check(v.t, v.root.Sys().UnmountWithContext(v.t.Context(), "transit")) }
+
+// BareToken returns one with the workers' policy, and without Vault's default policy.
+func (v *Vault) BareToken() string {
+	secret, err := v.root.Auth().Token().CreateWithContext(v.t.Context(), &vault.TokenCreateRequest{Policies: []string{"workers"}, NoDefaultPolicy: true})
+	check(v.t, err)
+	return secret.Auth.ClientToken
+}
+
 // Pause has it answer nothing until resume is called.
 func (v *Vault) Pause() (resume func()) {
 	check(v.t, v.process.Signal(syscall.SIGSTOP))
