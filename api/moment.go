@@ -9,7 +9,7 @@ import (
 
 const (
 	// MomentSeparator joins a tenant's name and a moment of its past into a read-only name: acme@2026-12 has a tag,
-	// acme@txid-1041 a txid, and acme@2026-12-31T23:59:59Z a time. Digits alone are no moment: see [LeaseSeparator].
+	// acme@txid-1041 a txid, and acme@2026-12-31T23:59:59Z a time. Digits alone are no moment: see [LeaseName].
 	MomentSeparator = "@"
 	// TXIDPrefix comes before the txid in such a name.
 	TXIDPrefix = "txid-"

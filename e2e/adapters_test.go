@@ -41,6 +41,20 @@ func TestTheCallsWithNoStreamAreServedByWorkersAndTheProxy(t *testing.T) {
 			post("/v1/execute", `{"stmt": {"sql": "BEGIN"}}`).is(http.StatusBadRequest).has("SQLITE_MISUSE")
 			post("/v1/execute", `{"stmt": {"sql": "SELECT 1 `+strings.Repeat(" ", 4<<20)+`"}}`).refused(api.TooLarge)
 			s.sendTo(front, "", "POST /v1/execute", one).refused(api.Unauthorized)
+			post("/db/v2", one).refused(api.MethodNotAllowed)
+			post("/v2/pipeline", `{"baton": null, "keyed_transaction": true, "requests": []}`).refused(api.BadRequest).has("first field")
+			manyValues := `{"statements": [{"q": "SELECT 1", "params": [` + strings.Repeat("1,", 150_000) + `1]}]}`
+			post("/", manyValues).refused(api.TooLarge)
+			if way == "a worker" { // which looks at no body before its token
+				s.sendTo(front, "none", "POST /", "{").refused(api.Unauthorized)
+			}
+			for _, path := range []string{"/db/acme/v1/execute", "/v1/batch", "/db/acme", "/"} {
+				for method, status := range map[string]int{"OPTIONS ": http.StatusNoContent, "POST ": http.StatusBadRequest} {
+					if got := s.sendTo(front, token, method+path, "", "Origin", "https://books.example").is(status); got.header.Get("Access-Control-Allow-Origin") != "*" {
+						s.t.Errorf("%s%s has the headers %v", method, path, got.header)
+					}
+				}
+			}
 
 			const insert = `{"stmt": {"sql": "INSERT INTO u VALUES (1)"}}`
 			for range 2 {

@@ -83,7 +83,15 @@ func TestReadOnlyNames(t *testing.T) {
 		s.sqlAt(past, "acme@2026-12-31T23:59:59", sum).refused(api.BadRequest).has("with its zone")
 		s.sqlAt(s.AdminToken, "nobody@txid-0", sum).refused(api.TenantNotFound)
 		s.sqlAt(past, "acme@"+txid, sum).refused(api.BadRequest).has(byTXID)
-		s.sqlAt(s.AdminToken, "acme@1041", sum).refused(api.TenantNotFound).has("acme@txid-1041")
+		s.sqlAt(past, "acme@01", sum).refused(api.BadRequest).has("acme@txid-1")
+		s.sqlAt(s.AdminToken, "acme@01041", sum).refused(api.TenantNotFound).has("acme@txid-1041")
+		for _, front := range []string{s.url(), s.startProxy().URL} {
+			for _, key := range []string{"", "k"} {
+				s.sendTo(front, s.AdminToken, "POST /db/acme@1/v2/pipeline", statements(nil, sum), api.HeaderKey, key).refused(api.BadRequest).has("acme@txid-1")
+			}
+			s.sendTo(front, s.AdminToken, "POST /db/acme@01/v2/pipeline", statements(nil, "SELECT 7")).gives("7")
+		}
+		s.terminal().Fails("no moment", "shell acme@01", sum)
 	})
 	s.run("a transaction goes through any worker", func(s site) {
 		baton := bodyOf[siteResults](s.sqlAt(past, byTXID, "BEGIN", sum).gives("999")).Baton

@@ -50,7 +50,7 @@ The SQL comes from the argument or from standard input. The command fails unless
 	flags.StringVar(&q.AtTag, "at", "", "read the tenants as their group's `tag` of this name has them, those that were deleted since too")
 	flags.BoolVar(&q.AnySchema, "any-schema", false, "accept tenants that lack a migration, and name them")
 	flags.StringVar(&q.After, "after", "", "resume after this `place`, which an interrupted run printed")
-	flags.StringVar(&q.mode, "mode", "", "print rows as table, csv (for a spreadsheet) or raw-csv (default table on a terminal, else raw-csv)")
+	flags.StringVar(&q.mode, "mode", "", "print rows as table, csv (for a spreadsheet) or raw-csv (default table on a terminal, else CSV that fails at a text like a formula)")
 	flags.StringVar(&q.into, "into", "", "collect the rows in this SQLite `file`; after an interruption, the same command resumes")
 	flags.BoolVar(&q.force, "force", false, "replace that file if it exists")
 	flags.BoolVar(&q.write, "write", false, "the SQL is a fix: a script that each tenant applies in one transaction")

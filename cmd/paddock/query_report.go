@@ -70,7 +70,7 @@ func (p *queryReport) open(stdout io.Writer) error {
 	case p.json:
 		p.out = linesOutput{json.NewEncoder(stdout), p.write}
 	case p.into == "":
-		mode := "raw-csv"
+		mode := shell.EitherCSV
 		if isTerminal(stdout) {
 			mode = "table"
 		}

@@ -318,9 +318,9 @@ func (conn *connection) backupTags() *cobra.Command {
 	})
 }
 
-// parseName reads a tenant's name, which may be a read-only one. Unlike a URL, a command takes digits alone for a txid.
+// parseName reads a tenant's name, which may be a read-only one. A command takes a number alone for a txid, but not that of an [api.LeaseName].
 func parseName(text string) (tenant string, at api.Point, _ error) {
-	if tenant, moment, _ := strings.Cut(text, api.MomentSeparator); moment != "" && strings.Trim(moment, "0123456789") == "" {
+	if tenant, moment, _ := strings.Cut(text, api.MomentSeparator); moment == "0" || moment != "" && moment[0] != '0' && strings.Trim(moment, "0123456789") == "" {
 		text = tenant + api.MomentSeparator + api.TXIDPrefix + moment
 	}
 	return api.ParseName(text)

@@ -180,14 +180,15 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
     const tenant = `${clusterOf(url)} ${name}`;
     const known = leases.get(tenant);
     if (known) {
-      const response = await deliver(request, at(`${name}@${known}/$1`), body);
+      const response = await deliver(request, at(`${name}@0${known}/$1`), body);
       if (response.status !== 404) return response;
     }
     const now = await deliver(request, at(`${name}/v2/pipeline`), noStatements, { ...fieldsOf(request), [keyHeader]: "" });
     const lease = now.headers.get("Paddock-Lease");
-    if (!lease) return now;
+    if (!now.ok) return now;
+    if (!lease) return refusal(400, "BAD_REQUEST", "the request was not sent, since a gateway has dropped the header Paddock-Lease, which the admin token needs");
     remember(leases, tenant, lease);
-    return deliver(request, at(`${name}@${lease}/$1`), body);
+    return deliver(request, at(`${name}@0${lease}/$1`), body);
   }
 
   return async (input, init) => {
@@ -204,9 +205,10 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
 
 const retriesField = new TextEncoder().encode('{"retries":true,');
 
-/** Puts that field first in a body. One that is no JSON object with a field stays as it is, for Paddock to refuse. */
+/** Puts that field first in a body. One that is no JSON object with a field stays as it is, for Paddock to refuse.
+ * So does a keyed transaction's, whose own field must come first, and which is never concurrent. */
 function declareRetries(body: Body): Body {
-  const opening = /^\s*\{(?=\s*")/.exec(String.fromCharCode(...body.subarray(0, 64)))?.[0];
+  const opening = /^\s*\{(?=\s*"(?!keyed_transaction"))/.exec(String.fromCharCode(...body.subarray(0, 64)))?.[0];
   if (!opening) return body;
   const declared = new Uint8Array(retriesField.length + body.length - opening.length);
   declared.set(retriesField);
@@ -240,7 +242,9 @@ async function codeOf(response: Response): Promise<string | undefined> {
 }
 
 function outcomeUnknown(cause: string): Response {
-  const code = "OUTCOME_UNKNOWN";
-  const message = `the request may or may not have been applied: ${cause}`;
-  return Response.json({ code, message, error: `${code}: ${message}` }, { status: 504 });
+  return refusal(504, "OUTCOME_UNKNOWN", `the request may or may not have been applied: ${cause}`);
+}
+
+function refusal(status: number, code: string, message: string): Response {
+  return Response.json({ code, message, error: `${code}: ${message}` }, { status });
 }

@@ -218,8 +218,15 @@ test("with the admin token, never resends to a later tenant of the name", async 
   assert.equal(response.status, 504);
   assert.deepEqual(
     sends.map((send) => new URL(send.url).pathname),
-    ["/db/acme/v2/pipeline", "/db/acme@7/v2/pipeline", "/db/acme@7/v2/pipeline"],
+    ["/db/acme/v2/pipeline", "/db/acme@07/v2/pipeline", "/db/acme@07/v2/pipeline"],
   );
+});
+
+test("with the admin token, never answers a request with the answer to its question about the lease", async () => {
+  const { response, sends } = await post([() => new Response("no lease")], {}, { headers: { Authorization: "Bearer paddock-admin-0-x" } });
+  assert.equal(response.status, 400);
+  assert.match(await response.text(), /Paddock-Lease/);
+  assert.equal(sends.length, 1);
 });
 
 test("takes no gateway's answer for 'not applied'", async () => {
@@ -322,7 +329,7 @@ test("the admin token's lease goes into a transaction's URL", async () => {
   await send(url, { method: "POST", body: "{}", headers: { Authorization: "Bearer paddock-admin-0" } });
   assert.deepEqual(
     sent.map((request) => new URL(request.url).pathname),
-    ["/p/db/acme/v2/pipeline", "/p/db/acme@7/tx/k3/v3/cursor"],
+    ["/p/db/acme/v2/pipeline", "/p/db/acme@07/tx/k3/v3/cursor"],
   );
   assert.equal(sent[1]?.headers.get("Paddock-Public-Url"), url);
 });

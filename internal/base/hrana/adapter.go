@@ -22,14 +22,28 @@ type Adapter struct {
 	// Request returns the pipeline for a call's body. It is the same each time, so an idempotency key holds.
 	Request func(body []byte) ([]byte, error)
 	result  func(json.RawMessage) ([]byte, *Failure, error)
+	// perValue is the memory that Request takes for each value in the call's field.
+	perValue int64
 }
 
 // The adapters, for POST /v1/execute, /v1/batch and /.
 var (
-	ExecuteAdapter    = &Adapter{wrapField("execute", "stmt"), wrapResult}
-	BatchAdapter      = &Adapter{wrapField("batch", "batch"), wrapResult}
-	StatementsAdapter = &Adapter{statementsRequest, statementsResult}
+	ExecuteAdapter    = &Adapter{wrapField("execute", "stmt"), wrapResult, 0}
+	BatchAdapter      = &Adapter{wrapField("batch", "batch"), wrapResult, 0}
+	StatementsAdapter = &Adapter{statementsRequest, statementsResult, perValue}
 )
+
+// The memory that a conversion takes, in bytes. TestAConversionTakesNoMoreMemoryThanItSays measures it.
+const perCall, perByte, perValue = 16 << 10, 16, 1280
+
+// Memory returns at least how much [Adapter.Request] allocates for a body.
+func (a *Adapter) Memory(body []byte) int64 {
+	s, values := scanner{in: body}, int64(0)
+	if a.perValue > 0 {
+		values = s.count()
+	}
+	return perCall + perByte*int64(len(body)) + a.perValue*values
+}
 
 // A Failure is the error of a call's SQL.
 type Failure struct {
@@ -57,14 +71,23 @@ func (a *Adapter) Answer(pipeline []byte) ([]byte, *Failure, error) {
 
 // readFields returns the named field of a call, and the start of its pipeline. A field that only a pipeline has would be dropped, so it fails.
 func readFields(body []byte, name string) (field json.RawMessage, start []byte, _ error) {
-	var fields map[string]json.RawMessage
-	if err := json.Unmarshal(body, &fields); err != nil || !utf8.Valid(body) {
-		return nil, nil, cmp.Or(err, errors.New("it is not valid UTF-8"))
+	if !json.Valid(body) || !utf8.Valid(body) {
+		return nil, nil, cmp.Or(json.Unmarshal(body, new(struct{})), errors.New("it is not valid UTF-8"))
 	}
-	for _, other := range slices.Sorted(maps.Keys(fields)) {
+	s, fields := scanner{in: body}, map[string]json.RawMessage{}
+	for more := s.object(); more; more = s.nextField() {
+		other := string(s.string())
 		if other != name && other != "client" {
 			return nil, nil, fmt.Errorf("it has the field %.40q, and this call takes only %q", other, name)
 		}
+		s.expect(':')
+		s.peek()
+		from := s.pos
+		s.count()
+		fields[other] = body[from:s.pos]
+	}
+	if s.err != nil {
+		return nil, nil, s.err
 	}
 	if start = []byte("{"); fields["client"] != nil {
 		start = fmt.Appendf(start, `"client":%s,`, fields["client"])

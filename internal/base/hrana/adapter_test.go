@@ -2,6 +2,9 @@ package hrana
 
 import (
 	"encoding/json"
+	"fmt"
+	"runtime"
+	"strings"
 	"testing"
 )
 
@@ -24,4 +27,40 @@ func FuzzAnAdapterMakesOneRequestAndAClose(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestAConversionTakesNoMoreMemoryThanItSays(t *testing.T) {
+	many := func(item string) string { return strings.Repeat(item+",", 20_000) + item }
+	var names []string
+	for i := range 20_000 {
+		names = append(names, fmt.Sprintf(`"%x":1`, i))
+	}
+	params := func(p string) string { return `{"statements":[{"q":"SELECT 1","params":` + p + `}]}` }
+	for name, body := range map[string]string{
+		"nothing":     `{"statements":[]}`,
+		"numbers":     params("[" + many("1") + "]"),
+		"texts":       params("[" + many(`""`) + "]"),
+		"blobs":       params("[" + many(`{"base64":""}`) + "]"),
+		"names":       params("{" + strings.Join(names, ",") + "}"),
+		"a long text": params(`["` + strings.Repeat("x,", 1<<19) + `"]`),
+		"a long name": params(`{"` + strings.Repeat(`\n`, 1<<19) + `":1}`),
+		"a long blob": params(`[{"base64":"` + strings.Repeat("AAAA", 1<<18) + `"}]`),
+		"long SQL":    `{"statements":[{"q":"` + strings.Repeat(`\n`, 1<<19) + `"}]}`,
+		"statements":  `{"statements":[` + many(`""`) + `]}`,
+		"objects":     `{"statements":[` + many(`{}`) + `]}`,
+		"fields":      "{" + strings.Join(names, ",") + "}",
+		"steps":       `{"batch":{"steps":[` + many(`{}`) + `]}}`,
+	} {
+		for _, adapter := range []*Adapter{ExecuteAdapter, BatchAdapter, StatementsAdapter} {
+			var before, after runtime.MemStats
+			text := []byte(body)
+			runtime.ReadMemStats(&before)
+			claimed := adapter.Memory(text)
+			_, _ = adapter.Request(text)
+			runtime.ReadMemStats(&after)
+			if took := int64(after.TotalAlloc - before.TotalAlloc); took > claimed {
+				t.Errorf("%s: %d bytes took %d, and claimed %d", name, len(body), took, claimed)
+			}
+		}
+	}
 }

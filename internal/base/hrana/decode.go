@@ -149,6 +149,8 @@ func (d *decoder) body(cursor bool) {
 		case string(name) == statementsField:
 			d.traits |= sqlcall.FromStatements
 			d.skip()
+		case string(name) == keyedField:
+			d.out.Keyed = d.bool()
 		case string(name) == "pinned":
 			d.out.Pinned = d.bool()
 		case cursor && string(name) == "batch":
@@ -180,9 +182,6 @@ func (d *decoder) request() (r sqlcall.Request) {
 		case "batch":
 			r.Steps, hasBatch = d.batch(), true
 		default:
-			if r.Type == 0 {
-				d.traits |= sqlcall.Reordered
-			}
 			d.sqlField(name, &r.SQL)
 		}
 	}
@@ -314,9 +313,6 @@ func (d *decoder) stmt(step *sqlcall.Step) {
 		case "want_rows":
 			step.SkipRows, step.Fields = !d.bool(), step.Fields|sqlcall.HasWantRows
 		default:
-			if step.Fields != 0 {
-				d.traits |= sqlcall.Reordered
-			}
 			d.sqlField(name, &step.SQL)
 		}
 	}

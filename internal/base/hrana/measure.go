@@ -3,7 +3,6 @@ package hrana
 import (
 	"unsafe"
 
-	"paddock/internal/base/jsonstr"
 	"paddock/internal/base/sqlcall"
 )
 
@@ -83,18 +82,4 @@ func (m *measurer) member(parent *int) {
 		count = &m.found.conds
 	}
 	m.value(count, string(name) == "base64")
-}
-
-// rawString passes over a string, and returns its length as it is written.
-func (m *measurer) rawString() (length int, plain bool) {
-	m.pos++
-	start := m.pos
-	for plain = true; ; plain = false {
-		m.pos += jsonstr.PlainRun(m.in[m.pos:])
-		if m.pos == len(m.in) || m.word(`"`) {
-			return m.pos - start, plain
-		}
-		m.word(`\`)
-		m.pos = min(m.pos+1, len(m.in))
-	}
 }

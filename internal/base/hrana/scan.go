@@ -235,3 +235,39 @@ func (s *scanner) skip() {
 		}
 	}
 }
+
+// rawString passes over a string, and returns its length as it is written.
+func (s *scanner) rawString() (length int, plain bool) {
+	s.expect('"')
+	start := s.pos
+	for plain = true; ; plain = false {
+		s.pos += jsonstr.PlainRun(s.in[s.pos:])
+		if s.pos == len(s.in) || s.word(`"`) {
+			return s.pos - start, plain
+		}
+		s.word(`\`)
+		s.pos = min(s.pos+1, len(s.in))
+	}
+}
+
+// count takes any value, and returns how many it has, itself included.
+func (s *scanner) count() int64 {
+	n := int64(1)
+	switch s.peek() {
+	case '{':
+		for more := s.object(); more; more = s.nextField() {
+			s.rawString()
+			s.expect(':')
+			n += s.count()
+		}
+	case '[':
+		for more := s.array(); more; more = s.nextItem() {
+			n += s.count()
+		}
+	case '"':
+		s.rawString()
+	default:
+		s.skip()
+	}
+	return n
+}

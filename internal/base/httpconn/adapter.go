@@ -14,20 +14,26 @@ import (
 	"paddock/internal/base/hrana"
 )
 
-// A call for an adapter is held whole, before anything has checked its token, and so is its answer. So all the large ones
-// share a budget of the process, which counts their own bytes. Those are copied a few times.
+// A call for an adapter is held whole, and so is its answer. A proxy can't check its token first. So all the large ones share
+// a budget of the process, which counts their bytes as they come. Another bounds what it takes to convert them.
 const (
 	maxAdaptedBody   = 4 << 20
 	adaptedPiece     = 32 << 10 // the first is outside the budget
 	adaptedBodyRoom  = 8 * maxAdaptedBody
+	conversionRoom   = 128 << 20
+	freeConversion   = 8 * adaptedPiece
 	adaptedReplyRoom = 64 << 20
 )
 
+var errAdaptedFull = api.Errorf(api.Overloaded, "the server is holding too many large calls of this kind")
+
+var conversions = semaphore.NewWeighted(conversionRoom)
+
 var adaptedBodies, adaptedReplies = semaphore.NewWeighted(adaptedBodyRoom), semaphore.NewWeighted(adaptedReplyRoom)
 
-// adapterFor returns the request's adapter and the path of its pipeline, if it has one.
+// adapterFor returns the adapter for the request's path and the path of its pipeline, if it has one.
 func adapterFor(x *fasthttp.RequestCtx) (_ *hrana.Adapter, pipeline string) {
-	if !x.IsPost() || parsePath(x.Path()).Endpoint != NotHrana {
+	if parsePath(x.Path()).Endpoint != NotHrana {
 		return nil, ""
 	}
 	path, adapter := string(x.URI().PathOriginal()), hrana.StatementsAdapter
@@ -46,24 +52,50 @@ func adapterFor(x *fasthttp.RequestCtx) (_ *hrana.Adapter, pipeline string) {
 // handleAdapted is [Config.Handle], which sees a call for an adapter as its pipeline.
 func (s *Server) handleAdapted(x *fasthttp.RequestCtx, body *Body) error {
 	adapter, path := adapterFor(x)
-	if adapter == nil {
+	if adapter == nil || !x.IsPost() {
 		return s.config.Handle(x, body)
 	}
-	text, reserved, err := readAdapted(body)
-	defer adaptedBodies.Release(reserved)
-	if err != nil {
-		return err
+	if s.config.Authenticate != nil {
+		body.err = s.config.Authenticate(x) // Handle then refuses the call as it does any other, and can't read its body
 	}
-	if body.ahead, err = adapter.Request(text); err != nil {
-		body.ahead = nil
-		return api.Errorf(api.BadRequest, "the request can't be read: %v", err)
+	if body.err == nil {
+		pipeline, reserved, err := convert(Context(x), adapter, body)
+		defer adaptedBodies.Release(reserved)
+		if err != nil {
+			return err
+		}
+		body.ahead, body.left = pipeline, 0
 	}
-	body.left = 0
 	x.URI().SetPath(path)
 	if err := s.config.Handle(x, body); err != nil || x.Response.StatusCode() != http.StatusOK {
 		return err
 	}
 	return adaptAnswer(Context(x), x, adapter)
+}
+
+// convert returns a call's pipeline, and how much of the budget that holds.
+func convert(ctx context.Context, adapter *hrana.Adapter, body *Body) (_ []byte, reserved int64, _ error) {
+	text, reserved, err := readAdapted(body)
+	if err != nil {
+		return nil, reserved, err
+	}
+	if needed := adapter.Memory(text); needed > conversionRoom {
+		return nil, reserved, api.Errorf(api.TooLarge, "this call has too many statements and arguments: send it to %s", suffixes[PipelineV2])
+	} else if needed > freeConversion {
+		if conversions.Acquire(ctx, needed) != nil { // whoever holds that waits for nothing
+			return nil, reserved, errAdaptedFull
+		}
+		defer conversions.Release(needed)
+	}
+	pipeline, err := adapter.Request(text)
+	if err != nil {
+		return nil, reserved, api.Errorf(api.BadRequest, "the request can't be read: %v", err)
+	}
+	more := max(int64(len(pipeline))-adaptedPiece-reserved, 0)
+	if !adaptedBodies.TryAcquire(more) {
+		return nil, reserved, errAdaptedFull
+	}
+	return pipeline, reserved + more, nil
 }
 
 // readAdapted takes room as the bytes come, since anyone can announce a large body and send nothing.
@@ -79,7 +111,7 @@ func readAdapted(body *Body) (_ []byte, reserved int64, _ error) {
 		case n < adaptedPiece:
 			return text.Bytes(), reserved, nil
 		case !adaptedBodies.TryAcquire(adaptedPiece):
-			return nil, reserved, api.Errorf(api.Overloaded, "the server is holding too many large calls of this kind")
+			return nil, reserved, errAdaptedFull
 		}
 		reserved += adaptedPiece
 	}

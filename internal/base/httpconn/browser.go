@@ -19,7 +19,7 @@ func allowOrigin(x *fasthttp.RequestCtx) (answered bool) {
 	if len(x.Request.Header.Peek("Origin")) == 0 {
 		return false
 	}
-	if !isTenantFeed(x.Path()) && parsePath(x.Path()).Endpoint == NotHrana {
+	if adapter, _ := adapterFor(x); adapter == nil && !isTenantFeed(x.Path()) && parsePath(x.Path()).Endpoint == NotHrana {
 		return false
 	}
 	h := &x.Response.Header

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"net/http"
-	"path"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,6 +36,9 @@ const (
 	// For gentleFor no client is held that may take a redirect for an error, as libSQL's in Rust does.
 	gentleFor = 20 * time.Second
 )
+
+// sameURL has only a fragment, so a client resolves it to the very URL that it sent, whatever a gateway or an adapter has made of that.
+const sameURL = "#again"
 
 var errStopping = api.Errorf(api.Unavailable, "the server is stopping, so the request was not run: send it again")
 
@@ -78,7 +80,7 @@ func Admit(x *fasthttp.RequestCtx, inTransaction bool) bool {
 	}
 	if WriteRefusal(x, errStopping, 0); !retries(&x.Request.Header) {
 		x.SetStatusCode(http.StatusTemporaryRedirect)
-		x.Response.Header.Set("Location", path.Base(string(x.Path()))) // which is right behind any gateway
+		x.Response.Header.Set("Location", sameURL)
 	}
 	x.Response.Header.Del("Retry-After")
 	return false

@@ -2,11 +2,13 @@ package httpconn
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
+	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -34,7 +36,8 @@ func admitLast(t *testing.T, takes func(*fasthttp.RequestHeader) bool, path stri
 	}})
 	go func() { _ = s.Serve(port) }()
 	defer func() { _ = s.Shutdown(context.Background()) }()
-	req, _ := http.NewRequest(http.MethodPost, "http://"+port.Addr().String()+path, nil)
+	body := map[string]string{"execute": `{"stmt":{}}`, "batch": `{"batch":{}}`}[path[strings.LastIndex(path, "/")+1:]]
+	req, _ := http.NewRequest(http.MethodPost, "http://"+port.Addr().String()+path, strings.NewReader(cmp.Or(body, `{"statements":[]}`)))
 	req.Header, req.Host, req.Close = header, "elsewhere.example", true
 	resp, err := new(http.Transport).RoundTrip(req)
 	if err != nil {
@@ -63,11 +66,18 @@ func TestAStoppingServerFirstRedirectsOnlyClientsThatFollow(t *testing.T) {
 	}
 }
 
-func TestNoCallerChoosesWhereAStoppingServerRedirects(t *testing.T) {
+func TestAStoppingServerRedirectsToTheURLThatWasSent(t *testing.T) {
 	t.Parallel()
-	for _, path := range []string{"/db/acme/v3/pipeline", "//elsewhere.example/db/acme/v3/pipeline", "/v3/pipeline?to=//elsewhere.example"} {
-		if _, location := admitLast(t, nil, path, http.Header{}); location != "pipeline" {
-			t.Errorf("%s leads to %q", path, location)
+	for _, path := range []string{
+		"/db/acme/v3/pipeline", "//elsewhere.example/db/acme/v3/pipeline", "/v3/pipeline?to=//elsewhere.example",
+		"/db/acme", "/db/acme/", "/", "/db/acme@2026-12-31T23:59:59Z", "/db/acme/v1/execute", "/v1/batch",
+	} {
+		_, location := admitLast(t, nil, path, http.Header{})
+		for _, sent := range []string{"http://proxy" + path, "https://gateway.example/books"} {
+			from, _ := url.Parse(sent)
+			if to, err := from.Parse(location); err != nil || location == "" || to.Host+to.RequestURI() != from.Host+from.RequestURI() {
+				t.Errorf("%q leads from %s to %v: %v", location, sent, to, err)
+			}
 		}
 	}
 }

@@ -16,9 +16,10 @@ type Options struct {
 	MayClose     bool   // its sender can't tell yet whether a close comes next: see [Call.Foresee]
 	Pinned       bool   // its sender declares that it never goes on with another stream, so its PRAGMAs may outlast the request
 	Retries      bool   // its sender runs a transaction again after a conflict, and accepts rowids with gaps and out of order
+	Keyed        bool   // it says what [Header.KeyedTransaction] does, though perhaps too late for the header
 	Named        bool   // its sender has named itself, and so is no stock client
 	TakesRawText bool   // its sender can read [Value.Raw]
-	Traits       Fields // of NullBaton, NullIndex, Reordered and FromStatements, those that it has
+	Traits       Fields // of NullBaton, NullIndex and FromStatements, those that it has
 	Echo         uint64 // the highest replication_index that its connection has been given
 }
 
@@ -61,14 +62,13 @@ type Step struct {
 	Condition Condition // empty if it always runs
 }
 
-// Fields notes which optional ones were sent, and how. That changes no request's meaning, but package stock tells clients apart by it.
+// Fields notes which optional ones were sent, but never in what order. That changes no request's meaning, but package stock tells clients apart by it.
 type Fields uint8
 
 // The fields.
 const (
 	NullBaton Fields = 1 << iota
 	NullIndex        // a replication_index that is null
-	Reordered        // a script comes before its type, or a statement's text after its other fields
 	HasArgs
 	HasNamedArgs
 	HasWantRows

@@ -27,7 +27,7 @@ func decoded(t *testing.T, text string) *sqlcall.Call {
 	return &body.Call
 }
 
-func TestAClientIsKnownHoweverItsJSONIsSpaced(t *testing.T) {
+func TestAClientIsKnownHoweverItsJSONIsSpacedOrOrdered(t *testing.T) {
 	for text, want := range map[string]string{
 		`{"baton":null,"batch":{"steps":[` + rust + `],"replication_index":null}}`:                                            "libsql",
 		`{"baton":"b","requests":[{"type":"describe","sql":"SELECT 1","sql_id":null,"replication_index":null}]}`:              "libsql",
@@ -40,8 +40,8 @@ func TestAClientIsKnownHoweverItsJSONIsSpaced(t *testing.T) {
 		`{"baton":"b","requests":[{"type":"execute","stmt":{"sql":"BEGIN;"}}]}`:                                               "knex",
 		`{"requests":[{"type":"sequence","sql":"BEGIN"}]}`:                                                                    "",
 		`{"requests":[{"type":"sequence","sql":"BEGIN"}` + asks:                                                               "",
-		`{"baton":null,"requests":[{"sql":"BEGIN","type":"sequence"}]}`:                                                       "",
-		`{"baton":null,"batch":{"steps":[{"stmt":{"args":[],"named_args":[],"sql":"SELECT 1","want_rows":true}}]}}`:           "",
+		`{"batch":{"steps":[` + turso + `,` + probe + `]}}`:                                                                   "@tursodatabase/serverless",
+		`{"requests":[{"type":"batch","batch":{"steps":[` + turso + `]}}` + asks:                                              "@tursodatabase/serverless",
 		`{"baton":null,"requests":[]}`:                                                                                        "",
 		`{"baton":null,"requests":[{"type":"sequence","sql":"SELECT 1"},{"type":"close"}]}`:                                   "",
 		`{"baton":null,"batch":{"steps":[{"stmt":{"sql":"SELECT '\"replication_index\":null'"}}]}}`:                           "",
@@ -57,7 +57,10 @@ func TestAClientIsKnownHoweverItsJSONIsSpaced(t *testing.T) {
 		if err := json.Indent(&spaced, []byte(text), " ", "\t"); err != nil {
 			t.Fatal(text, err)
 		}
-		for _, text := range []string{text, spaced.String()} {
+		var value any
+		_ = json.Unmarshal([]byte(text), &value) // Indent has checked it
+		sorted, _ := json.Marshal(value)
+		for _, text := range []string{text, spaced.String(), string(sorted)} {
 			if got := Recognise(decoded(t, text)).Package; got != want {
 				t.Errorf("%s is taken for %q, want %q", text, got, want)
 			}
@@ -84,7 +87,7 @@ func (s *strict) Refuses(r *Rule, _ string) bool {
 	return true
 }
 
-// A use keeps `upgrade finish` from going on, so a call that no rule covers must not count as one.
+// `paddock clients list` shows each use, so a call that no rule covers must not count as one.
 func TestThePolicyHearsOnlyOfCallsThatARuleCovers(t *testing.T) {
 	var asked strict
 	g := NewGuard(decoded(t, `{"baton":null,"batch":{"steps":[`+turso+`,`+probe+`]}}`), &asked, "acme")

@@ -1,5 +1,5 @@
 // Package stock holds all that Paddock knows of particular clients, in one table. Nothing else may recognise a client
-// by what it sends. The table looks at decoded requests, so neither their spacing nor their way in matters.
+// by what it sends. The table looks at decoded requests, so neither their spacing, the order of their fields nor their way in matters.
 //
 // To be recognised gets a client more refusals, so a wrong match costs an error and never data. The one exception is
 // [Client.OmitsRollback]. TestEachRowOfTheTableOfClientsKnowsItsRealClient, in e2e, checks each row.
@@ -165,15 +165,17 @@ func checkLibSQL(_ *Guard, s Statement) error {
 }
 
 // likeServerless knows its scripts, batches and cursors, each of which ends by asking whether the stream is in a transaction.
+// Only a script needs the null baton, since Paddock's Go client sends the same without one.
 func likeServerless(c *sqlcall.Call) bool {
 	first := &c.Requests[0]
 	switch {
-	case !sendsBatonLikeTurso(c):
+	case c.Pinned:
 		return false
 	case c.Cursor:
 		return startsLikeTurso(first) && c.AsksAutocommit()
 	}
-	return len(c.Requests) == 2 && c.Requests[1].Type == sqlcall.GetAutocommit && (first.Type == sqlcall.Sequence && first.SQL.HasText || startsLikeTurso(first))
+	return len(c.Requests) == 2 && c.Requests[1].Type == sqlcall.GetAutocommit &&
+		(startsLikeTurso(first) || first.Type == sqlcall.Sequence && first.SQL.HasText && sendsBatonLikeTurso(c))
 }
 
 // checkServerless refuses arguments whose names may be lost. Its cursors may drop any name, even ?2, and its batches those that are numbers.

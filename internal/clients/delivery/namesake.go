@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"strconv"
 	"strings"
 
 	"paddock/api"
@@ -27,7 +26,7 @@ func (r *Request) mayReachNamesake() bool {
 func (s *Sender) sendToOneTenant(ctx context.Context, r *Request) (Reply, error) {
 	name := r.Tenant
 	send := func() (Reply, error) {
-		r.Tenant = name + api.LeaseSeparator + strconv.FormatUint(r.Lease, 10)
+		r.Tenant = api.LeaseName(name, r.Lease)
 		r.Path = SQLPath(r.Tenant, r.Kind)
 		return s.retry(ctx, r)
 	}

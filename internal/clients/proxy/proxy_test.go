@@ -340,7 +340,7 @@ func TestAClientsPatienceBoundsAllAttemptsTogether(t *testing.T) {
 func TestARequestInATransactionNamesNoLease(t *testing.T) {
 	w := startWorker(t, answerFrom(""))
 	p := start(t, w.URL)
-	for _, c := range [][2]string{{"{}", "acme" + api.LeaseSeparator + "3"}, {`{"baton":"+b"}`, "acme"}} {
+	for _, c := range [][2]string{{"{}", api.LeaseName("acme", 3)}, {`{"baton":"+b"}`, "acme"}} {
 		p.post(c[0], "Authorization", "Bearer "+api.AdminTokenPrefix+"x")
 		seen := w.requests()
 		if path, _ := url.PathUnescape(seen[len(seen)-1].path); path != "/db/"+c[1]+"/v3/pipeline" {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -56,6 +57,9 @@ func printable(s string) string {
 // alignedRows is how many rows of a table are held, to make their columns equally wide.
 const alignedRows = 100_000
 
+// EitherCSV is the mode for an unknown reader. It fails at the first value that a program and a spreadsheet need in different forms.
+const EitherCSV = "either-csv"
+
 // Rows prints a result as it comes, as a table, a list or CSV.
 type Rows struct {
 	mode  string
@@ -79,7 +83,7 @@ func (p *Rows) Head(columns []string) error {
 	case "csv":
 		_, _ = p.out.WriteString(p.mark) // the next write fails likewise
 		fallthrough
-	case "raw-csv":
+	case "raw-csv", EitherCSV:
 		names := make([]any, len(columns))
 		for i, name := range columns {
 			names[i] = name
@@ -96,6 +100,11 @@ func (p *Rows) Row(values []any) error {
 		return p.align(cells(values, tableField))
 	case "csv":
 		return p.line(cells(values, spreadsheetField), ",", "\r\n")
+	case EitherCSV:
+		if at := slices.IndexFunc(values, func(v any) bool { return spreadsheetField(v) != csvField(v) }); at >= 0 {
+			return fmt.Errorf("a spreadsheet might run the text %.60q as a formula: give --mode csv to guard against that, or --mode raw-csv to have it as it is", values[at])
+		}
+		fallthrough
 	case "raw-csv":
 		return p.line(cells(values, csvField), ",", "\n")
 	}

@@ -26,6 +26,22 @@ func TestCSVForASpreadsheetHasNoFormula(t *testing.T) {
 	}
 }
 
+func TestCSVForAnUnknownReaderStopsBeforeAFormula(t *testing.T) {
+	var out strings.Builder
+	rows := NewRows(&out, EitherCSV)
+	if err := cmp.Or(rows.Head([]string{"a", "b"}), rows.Row([]any{"-12.50", "a=b"})); err != nil {
+		t.Fatal(err)
+	}
+	for _, err := range []error{rows.Row([]any{"x", "=1+1"}), rows.Head([]string{"@a"})} {
+		if err == nil || !strings.Contains(err.Error(), "--mode csv") || !strings.Contains(err.Error(), "--mode raw-csv") {
+			t.Errorf("got %v", err)
+		}
+	}
+	if err := rows.Flush(); err != nil || out.String() != "a,b\n-12.50,a=b\n" {
+		t.Errorf("got %q, %v", &out, err)
+	}
+}
+
 func FuzzWhatIsReadAsCSVIsWrittenAndReadAgainAlike(f *testing.F) {
 	for _, seed := range []string{"\ufeffa,b\r\n,\"\"\r\n\"x\r\n\"\"\",y\"\n", "a\rb", "\"a\"b", "\xff\xfea\x00", "\xe9"} {
 		f.Add(seed)

@@ -89,6 +89,9 @@ func (p *pipeline) decode() error {
 	if err := p.body.Decode(p.req.Body, p.req.Cursor, &p.db.shapes); err != nil {
 		return fmt.Errorf("%w: %w", ErrBadRequest, err)
 	}
+	if p.body.Keyed && !p.req.KeyedTransaction {
+		return errKeyedTooLate
+	}
 	p.guard.stock, p.guard.pinned = stock.NewGuard(&p.body.Call, p.req.Clients, p.db.name), p.body.Pinned
 	return nil
 }

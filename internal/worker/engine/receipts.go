@@ -4,6 +4,8 @@ import (
 	"fmt"
 )
 
+var errKeyedTooLate = fmt.Errorf("%w: keyed_transaction must be the body's first field, so no gateway may change the order of those", ErrBadRequest)
+
 var errKeyedInParts = fmt.Errorf("%w: a body with keyed_transaction can't both commit and leave a transaction open, since its key "+
 	"stands for one commit. Send what comes before the BEGIN, or after the COMMIT, in a request of its own", ErrBadRequest)
 

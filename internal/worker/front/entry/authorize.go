@@ -7,6 +7,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/base/receipt"
 	"paddock/internal/cluster/token"
 	"paddock/internal/worker/front/admin"
@@ -16,7 +17,7 @@ import (
 // authorize takes the token's check, and goes on to the tenant and the key. It needs no body.
 func (r *request) authorize(c *Call, claims token.Claims, err error) error {
 	r.caller = audit.Caller{Claims: claims, From: c.Addr, Request: r.Tag.ID}
-	name, meant, moment, badName := splitName(c.Tenant)
+	name, meant, moment, badName := splitName(c.Tenant, len(c.Key) > 0 && !level.Has(level.Fifth))
 	if err == nil {
 		r.Tenant, r.Grant, r.Meant = claims.Tenant, claims.Grant, meant
 		err = cmp.Or(badName, r.chooseTenant(name))
@@ -24,7 +25,7 @@ func (r *request) authorize(c *Call, claims token.Claims, err error) error {
 	if err == nil && moment != (api.Point{}) {
 		err = r.chooseMoment(moment)
 	} else if err == nil && meant != 0 && claims.Past { // such a token has no use for a lease, so its holder means a txid
-		err = api.Errorf(api.BadRequest, "in a URL, digits after the %s are a lease number. To read txid %d, write %s",
+		err = api.Errorf(api.BadRequest, "digits after %s0 are a lease number. To read txid %d, write %s",
 			api.LeaseSeparator, meant, api.Point{AtTXID: new(uint64(meant))}.Name(r.Tenant))
 	}
 	if err == nil && len(c.Key) > 0 {
@@ -71,8 +72,9 @@ func (r *request) chooseMoment(at api.Point) error {
 	return nil
 }
 
-// splitName splits "acme@7" into a tenant's name and a lease, and "acme@2026-12" into a name and a moment.
-func splitName(tenant []byte) (name []byte, _ lease.Number, at api.Point, err error) {
+// splitName splits "acme@07" into a tenant's name and a lease, and "acme@2026-12" into a name and a moment.
+// Commands read "acme@7" as a txid, so that is refused, unless the request may be a resend by a client of 0.6.0.
+func splitName(tenant []byte, earlierResend bool) (name []byte, _ lease.Number, at api.Point, err error) {
 	name, rest, found := bytes.Cut(tenant, []byte(api.LeaseSeparator))
 	if !found {
 		return name, 0, at, nil
@@ -83,8 +85,12 @@ func splitName(tenant []byte) (name []byte, _ lease.Number, at api.Point, err er
 	}
 	number, err := strconv.ParseUint(string(rest), 10, 64)
 	if err != nil || number == 0 {
-		return nil, 0, at, api.Errorf(api.BadRequest, "in the tenant %.200q, what follows %s must be a lease number, a tag, a time, or a txid like %s1041",
+		return nil, 0, at, api.Errorf(api.BadRequest, "in the tenant %.200q, what follows %s must be a lease like 07, a tag, a time, or a txid like %s1041",
 			tenant, api.LeaseSeparator, api.TXIDPrefix)
+	}
+	if rest[0] != '0' && !earlierResend {
+		return name, 0, at, api.Errorf(api.BadRequest, "%.200s may mean a txid or a lease: write %.200s to read the past, or %.200s to name the lease. "+
+			"If it comes from Paddock's proxy or from one of its clients, update that", tenant, api.Point{AtTXID: &number}.Name(string(name)), api.LeaseName(string(name), number))
 	}
 	return name, lease.Number(number), at, nil
 }

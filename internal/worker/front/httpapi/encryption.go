@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"net/http"
 
 	"paddock/api"
@@ -13,7 +14,7 @@ func (s *Server) encryptionRoutes() {
 	s.admin("GET /v1/tenants/{name}/key", named(t.TenantKey))
 	s.admin("GET /v1/tenants/{name}/key/check", named(t.CheckKey))
 	s.adminReading("PUT /v1/tenants/{name}/key", withBody(http.StatusOK, t.SetTenantKey))
-	s.adminReading("POST /v1/tenants/{name}/shred", bodyHandler(irreversible(s.shredTenant)))
+	s.adminReading("POST /v1/tenants/{name}/shred", s.shredTenant)
 
 	s.admin("GET /v1/backup/keys", func(w *exchange, r *http.Request) error {
 		list, err := t.ListKeys(r.Context(), r.FormValue("tenant"), r.FormValue("after"))
@@ -27,7 +28,7 @@ func (s *Server) encryptionRoutes() {
 
 func (s *Server) shredTenant(w *exchange, r *http.Request) error {
 	var how api.Shred
-	if err := w.decode(r, &how); err != nil {
+	if err := cmp.Or(w.decode(r, &how), needDeadline(r)); err != nil {
 		return err
 	}
 	if id := r.Header.Get(api.HeaderTenantID); id != "" {

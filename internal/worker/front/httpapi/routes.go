@@ -56,7 +56,7 @@ func (s *Server) routes() {
 	s.adminReading("PUT /v1/tenants/{name}", s.createTenant, "group", "branch", "has", "hold", "allow_missing", "max_bytes", "float_digits", "limits", "kms")
 	s.admin("GET /v1/tenants/{name}", named(s.Tenants.ShowHeld))
 	s.admin("DELETE /v1/tenants/{name}", done(s.Tenants.Delete))
-	s.adminReading("POST /v1/tenants/{name}/purge", bodyHandler(irreversible(s.purgeTenant)))
+	s.adminReading("POST /v1/tenants/{name}/purge", s.purgeTenant)
 	s.adminReading("POST /v1/tenants/{name}/undelete", withBody(http.StatusCreated, s.Tenants.Undelete))
 	s.admin("GET /v1/deleted", s.listDeleted, "after")
 	s.adminReading("POST /v1/tenants/{name}/tokens", withBody(http.StatusOK, s.Tenants.CreateToken))
@@ -247,7 +247,7 @@ func withBody[In, Out any](status int, f func(context.Context, string, In) (Out,
 
 func (s *Server) purgeTenant(w *exchange, r *http.Request) error {
 	var how api.Purge
-	if err := w.decode(r, &how); err != nil {
+	if err := cmp.Or(w.decode(r, &how), needDeadline(r)); err != nil {
 		return err
 	}
 	if id := r.Header.Get(api.HeaderTenantID); id != "" {

@@ -20,7 +20,9 @@ import (
 var ops = [...]call.Op{httpconn.PipelineV2: call.PipelineV2, httpconn.PipelineV3: call.PipelineV3, httpconn.Cursor: call.Cursor}
 
 func (s *Server) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, tag trace.Tag, from *httpconn.Body) error {
-	if !target.RunsSQL() {
+	if !target.RunsSQL() && x.IsPost() { // as to /db/v2, whose sender might take an empty answer for a commit
+		return api.Errorf(api.MethodNotAllowed, "this path only says whether a version of the protocol is served: send SQL to /db/TENANT/, with the last slash")
+	} else if !target.RunsSQL() {
 		return nil
 	}
 	if !x.IsPost() {
