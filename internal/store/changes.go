@@ -102,7 +102,7 @@ func (c *Client) Changes(ctx context.Context, since storage.Cursor) (changes sto
 func (c *Client) listNames(ctx context.Context, names []string) (storage.Page, error) {
 	found, err := parallel.TryMap(ctx, scansAtOnce, names, func(ctx context.Context, name string) (l listed, _ error) {
 		slot := slots.Of(name)
-		err := c.retry(ctx, func(ctx context.Context, m *slots.Map) error {
+		err := c.retryListing(ctx, []int{slot}, func(ctx context.Context, m *slots.Map) error {
 			l = listed{}
 			q := query{table: disk.Heads, from: name, to: disk.After(name), limit: 2, slots: []int{slot}}
 			return c.eachState(ctx, m.Groups[m.Owner[slot]], q, func(found listed) bool { l = found; return false })

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -62,6 +63,9 @@ func (c *Client) readMapAt(ctx context.Context, group []string) (*knownMap, erro
 	state, err := disk.DecodeState(reply)
 	if err != nil {
 		return nil, err
+	}
+	if known := c.known.Load(); bytes.Equal(state.Head.Settings, known.head.Settings) { // decoding works through every change
+		return &knownMap{known.Map, state.Head}, nil
 	}
 	m, err := decodeMap(state.Head, c.first)
 	return &knownMap{m, state.Head}, err

@@ -25,7 +25,7 @@ const (
 
 // Leases implements [storage.Storage].
 func (c *Client) Leases(ctx context.Context, _ func(string) bool) ([]storage.Entry, error) {
-	all, err := gather(ctx, c, c.leasesOf)
+	all, err := gather(ctx, c, everySlot, c.leasesOf)
 	slices.SortFunc(all, func(a, b storage.Entry) int { return cmp.Compare(a.Name, b.Name) })
 	return all, err
 }

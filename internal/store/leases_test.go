@@ -48,7 +48,7 @@ func (r *rig) leased() (names []string) {
 
 // indexed lists as a client does, since a group hears of its last slots a moment after the first group's map has them.
 func (r *rig) indexed() int {
-	all, err := gather(r.Context(), r.Client, func(ctx context.Context, group []string, owned []int) (keys []string, err error) {
+	all, err := gather(r.Context(), r.Client, everySlot, func(ctx context.Context, group []string, owned []int) (keys []string, err error) {
 		err = r.eachRow(ctx, group, query{table: disk.Leases, limit: pageRows, slots: owned}, func(copies []row, _ bool) bool {
 			keys = append(keys, copies[0].key)
 			return true

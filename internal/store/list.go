@@ -21,10 +21,11 @@ func (c *Client) List(ctx context.Context, of storage.Query) (storage.Page, erro
 	if of.Names != nil {
 		return c.listNames(ctx, of.Names)
 	}
-	all, err := gather(ctx, c, func(ctx context.Context, group []string, owned []int) (heads []listed, err error) {
-		if slots.Pinned(of.Prefix) && !slices.Contains(owned, slots.Of(of.Prefix)) {
-			return nil, nil // those names share one slot, so they don't wait for the other groups
-		}
+	wanted := everySlot
+	if slots.Pinned(of.Prefix) { // those names share one slot, so they don't wait for the other groups
+		wanted = []int{slots.Of(of.Prefix)}
+	}
+	all, err := gather(ctx, c, wanted, func(ctx context.Context, group []string, owned []int) (heads []listed, err error) {
 		q := prefixQuery(disk.Heads, of.Prefix, owned)
 		q.from, q.limit = max(q.from, disk.After(of.Start())), max(of.Limit+1, 64)
 		if of.ChangedWithin != 0 { // a call that ended within that time may have reached some store earlier
@@ -94,7 +95,7 @@ func (c *Client) settle(ctx context.Context, e *storage.Entry) error {
 
 // Due implements [storage.Storage].
 func (c *Client) Due(ctx context.Context, now int64, limit int) ([]storage.Reminder, error) {
-	keys, err := gather(ctx, c, func(ctx context.Context, group []string, owned []int) (keys []string, err error) {
+	keys, err := gather(ctx, c, everySlot, func(ctx context.Context, group []string, owned []int) (keys []string, err error) {
 		var readErr error
 		q := query{table: disk.Due, to: disk.DueKey(max(now, 0)+1, ""), limit: max(limit, 64), slots: owned}
 		err = c.eachRow(ctx, group, q, func(copies []row, due bool) bool {
@@ -124,7 +125,7 @@ func (c *Client) Dismiss(context.Context, storage.Reminder) error { return nil }
 // ListFiles implements [storage.Storage].
 func (c *Client) ListFiles(ctx context.Context, name string, opts ...storage.FilesOption) (files []storage.File, err error) {
 	slot := slots.Of(name)
-	err = c.retry(ctx, func(ctx context.Context, m *slots.Map) error {
+	err = c.retryListing(ctx, []int{slot}, func(ctx context.Context, m *slots.Map) error {
 		files = nil
 		q := prefixQuery(disk.Files, disk.FileKey(name, ""), []int{slot})
 		q.atHand = slices.Contains(opts, storage.MayBeIncomplete)
@@ -137,17 +138,18 @@ func (c *Client) ListFiles(ctx context.Context, name string, opts ...storage.Fil
 	return files, err
 }
 
-// gather joins what list returns for each group and its slots. If the client's map is old, some
-// group lacks a slot and says so.
-func gather[T any](ctx context.Context, c *Client, list func(context.Context, []string, []int) ([]T, error)) ([]T, error) {
+var everySlot = slots.All()
+
+// gather joins what list returns for each group that has any of the wanted slots. It is given all that group's slots.
+func gather[T any](ctx context.Context, c *Client, wanted []int, list func(context.Context, []string, []int) ([]T, error)) ([]T, error) {
 	var lists [][]T
-	err := c.retry(ctx, func(ctx context.Context, m *slots.Map) error {
+	err := c.retryListing(ctx, wanted, func(ctx context.Context, m *slots.Map) error {
 		lists = make([][]T, len(m.Groups))
 		running, ctx := errgroup.WithContext(ctx)
 		for g, group := range m.Groups {
-			if owned := m.Owned(g); len(owned) > 0 {
+			if slices.ContainsFunc(wanted, func(slot int) bool { return int(m.Owner[slot]) == g }) {
 				running.Go(func() (err error) {
-					lists[g], err = list(ctx, group, owned)
+					lists[g], err = list(ctx, group, m.Owned(g))
 					return err
 				})
 			}
