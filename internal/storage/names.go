@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"fmt"
 	"strings"
 
 	"paddock/internal/base/lease"
@@ -33,6 +34,8 @@ const (
 	DeletedPrefix = ".deleted."
 	// ExpiryPrefix starts the name of a reminder that a tenant expires (tenant/history).
 	ExpiryPrefix = ".expiry."
+	// ChecksumsName says how far the pass has come that gives a bucket's earlier heads their checksums (storage/s3).
+	ChecksumsName = ".checksums"
 	// JanitorName has the terms of retention by which the janitor last went over all heads (tenant/history).
 	JanitorName = ".janitor"
 	// ChangesName has the register of the feed of all tenants, with its entries in the files beneath (feed/notices).
@@ -64,6 +67,11 @@ func Tracked(name string) bool {
 	}
 	tenant, born, _ := strings.Cut(rest, ".")
 	return lease.ValidName(tenant) && lease.ValidName(born)
+}
+
+// DeletedName returns that of the record of a deleted tenant, which was born under that lease. They sort by name, and then by age.
+func DeletedName(tenant string, born lease.Number) string {
+	return fmt.Sprintf("%s%s.%016x", DeletedPrefix, tenant, uint64(born))
 }
 
 // IsKey says whether a head's name is a wrapped key's.

@@ -68,6 +68,11 @@ func (s *Storage) Dismiss(ctx context.Context, r storage.Reminder) error {
 		if err != nil || !reminder(r).spent(o.State) {
 			return err
 		}
+		if r.At == deletedAt && !o.checked && needsWitness(r.Name, o.Head) {
+			if recorded, err := s.hasRecord(ctx, r.Name, o.Head); !recorded { // the reminder is the only witness
+				return err
+			}
+		}
 		if o.reminded == r.At {
 			next := o
 			next.reminded = 0

@@ -7,5 +7,5 @@ import (
 )
 
 func TestTheOldestLevelKeepsItsForms(t *testing.T) {
-	leveltest.Keeps(t, "bc7d3ae567ab1cc2", func(o *object) []byte { return o.encode() })
+	leveltest.Keeps(t, "bc7d3ae567ab1cc2", func(o *object) []byte { return o.encode("acme") })
 }

@@ -14,43 +14,10 @@ import (
 
 	"paddock/internal/base/lease"
 	"paddock/internal/base/parallel"
-	"paddock/internal/base/wire"
 	"paddock/internal/storage"
 )
 
-const (
-	headsFolder  = "heads/"
-	objectFormat = 2
-)
-
-// An object is one version of a name's head object. Its state only grows, and reminded changes without
-// it only to 0, so no ETag ever recurs.
-type object struct {
-	storage.State
-	claimant uint64     // random: tells the claim of Promised from a rival's, after a lost reply
-	storage  storage.ID // that its writer was bound to, or 0
-	reminded int64      // a sweep time whose reminder exists, or 0. It outlasts the heads of an open tenant
-	etag     string     // empty if there is no object
-}
-
-func (o object) encode() []byte {
-	return o.Append(wire.Fixed(wire.Int(wire.Fixed([]byte{objectFormat}, o.storage), o.reminded), o.claimant))
-}
-
-func decodeObject(b []byte) (object, error) {
-	r := wire.NewReader(b)
-	var o object
-	first := r.Skip([]byte{1}) // format 1 names no storage and no reminder
-	if !first {
-		r.Version("a head in S3", objectFormat)
-		o.storage, o.reminded = storage.ID(r.Fixed()), r.Int()
-	}
-	o.claimant, o.State = r.Fixed(), storage.ReadState(r)
-	if first {
-		o.reminded = o.Head.SweepAt
-	}
-	return o, r.Close()
-}
+const headsFolder = "heads/"
 
 // load returns a name's object, if that or its absence is the word of the right storage.
 func (s *Storage) load(ctx context.Context, name string) (object, error) {
@@ -62,6 +29,10 @@ func (s *Storage) load(ctx context.Context, name string) (object, error) {
 		return object{}, storage.ErrWrongStorage
 	case o.Head.Lease == 0:
 		return o, s.confirm(ctx)
+	case !o.checked:
+		if err := s.corroborate(ctx, name, o); err != nil {
+			return object{}, fmt.Errorf("reading the head of %s: %w", name, err)
+		}
 	}
 	return o, nil
 }
@@ -79,7 +50,7 @@ func (s *Storage) fetchOnce(ctx context.Context, name string) (object, error) {
 	data, etag, err := s.get(ctx, headsFolder+name, nil, nil)
 	var o object
 	if err == nil {
-		if o, err = decodeObject(data); err != nil {
+		if o, err = decodeObject(name, data); err != nil {
 			err = undecodable{err}
 		}
 		o.etag = etag
@@ -122,6 +93,7 @@ func (s *Storage) swap(ctx context.Context, name string, change func(object) (ob
 			}
 		}
 		next, allowed := change(old)
+		next.checked = old.checked
 		unchanged := next.Promised == old.Promised && next.Head.Version == old.Head.Version
 		switch {
 		case !allowed:
@@ -145,8 +117,9 @@ func (s *Storage) swap(ctx context.Context, name string, change func(object) (ob
 
 func (s *Storage) replace(ctx context.Context, name string, old, next object) (etag string, err error) {
 	next.storage = s.id()
+	data := next.encode(name)
 	write := func(ctx context.Context) (err error) {
-		etag, err = s.swapObject(ctx, headsFolder+name, old.etag, next.encode())
+		etag, err = s.swapObject(ctx, headsFolder+name, old.etag, data)
 		return err
 	}
 	if old.etag == "" {

@@ -39,6 +39,8 @@ func TestOnARealServer(t *testing.T) {
 	t.Run("contract with lists of leases, under faults", func(t *testing.T) {
 		storagetest.Run(t, listing(t, open(t, s3test.Proxy(t, server, s3test.Sometimes(10, 1)), "listed")))
 	})
+	t.Run("heads that have no checksum", func(t *testing.T) { testUnchecked(t, server) })
+	t.Run("the pass that gives them one", func(t *testing.T) { testAddChecksums(t, server) })
 	t.Run("lists of leases", func(t *testing.T) { testLists(t, server) })
 	t.Run("contract with hedges that meet their own writes", func(t *testing.T) { hedgedContract(t, server, "hedged", true) })
 	t.Run("contract with writes that arrive after their hedges", func(t *testing.T) { hedgedContract(t, server, "overtaken", false) })
@@ -91,7 +93,7 @@ func TestOnARealServer(t *testing.T) {
 			must(t, s.Publish(ctx, name, lease.Head{Version: lease.Version{Lease: 1}, Content: lease.Content{SweepAt: 5}}))
 		}
 		spoilt.Store(true)
-		must(t, Bucket{s}.Put(ctx, headsFolder+"b", []byte{objectFormat}))
+		must(t, Bucket{s}.Put(ctx, headsFolder+"b", []byte{uncheckedFormat}))
 		if names, _ := storagetest.Due(ctx, s, 9, 10); fmt.Sprint(names) != "[a b c]" {
 			t.Errorf("%v are due", names)
 		}
@@ -146,8 +148,7 @@ func TestOnARealServer(t *testing.T) {
 			}
 			return s3test.None
 		}), "gone")
-		tombstone := storagetest.Head(1, 0)
-		tombstone.Deleted = true
+		tombstone := storagetest.Tombstone(storagetest.Head(1, 0))
 		for i := range 40 {
 			must(t, s.Publish(t.Context(), fmt.Sprint([]string{".deleted.t", "t"}[i%2], i), tombstone))
 		}
@@ -252,11 +253,13 @@ func refused(t *testing.T, location, because string) {
 }
 
 func FuzzDecode(f *testing.F) {
-	f.Add(object{State: storage.State{Promised: 3, Head: storagetest.Head(2, 1)}}.encode())
+	for _, checked := range []bool{false, true} {
+		f.Add(object{State: storage.State{Promised: 3, Head: storagetest.Head(2, 1)}, checked: checked}.encode("acme"))
+	}
 	f.Add([]byte(reminder{"t", 5, lease.Version{Lease: 1, Seq: 2}}.key()))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if o, err := decodeObject(b); err == nil {
-			_, err := decodeObject(o.encode())
+		if o, err := decodeObject("acme", b); err == nil {
+			_, err := decodeObject("acme", o.encode("acme"))
 			must(t, err)
 		}
 		parseReminder(string(b))

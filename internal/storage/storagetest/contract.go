@@ -40,6 +40,12 @@ func Head(n lease.Number, seq uint64) lease.Head {
 	}
 }
 
+// Tombstone returns a head as it is once its tenant has been purged.
+func Tombstone(head lease.Head) lease.Head {
+	head.Deleted, head.Members, head.Manifest = true, nil, nil
+	return head
+}
+
 // Bytes returns size bytes that depend on size alone.
 func Bytes(size int) []byte {
 	b := make([]byte, size)
@@ -150,7 +156,9 @@ func listing(t *testing.T, s storage.Storage) {
 	var tenants []string
 	for i := range 30 {
 		name, head := fmt.Sprintf("t%02d", i/2)+[]string{"", "-b"}[i%2], Head(1, 0)
-		head.Deleted = i >= 10 && i < 20
+		if i >= 10 && i < 20 {
+			head = Tombstone(head)
+		}
 		tenants = append(tenants, name)
 		Must(t, s.Publish(ctx, name, head))
 	}
@@ -167,7 +175,9 @@ func listing(t *testing.T, s storage.Storage) {
 			want(t, true)(len(page.Entries) <= limit, nil)
 			for _, e := range page.Entries {
 				head := Head(1, 0)
-				head.Deleted = e.Name >= "t05" && e.Name < "t10"
+				if e.Name >= "t05" && e.Name < "t10" {
+					head = Tombstone(head)
+				}
 				want(t, storage.Entry{Name: e.Name, Head: head})(e, nil)
 				names = append(names, e.Name)
 			}
@@ -229,7 +239,9 @@ func due(t *testing.T, s storage.Storage) {
 	ctx := t.Context()
 	publish := func(name string, seq uint64, at int64) {
 		head := Head(1, seq)
-		head.SweepAt, head.Deleted = at, at == 1
+		if head.SweepAt = at; at == 1 {
+			head = Tombstone(head)
+		}
 		Must(t, s.Publish(ctx, name, head))
 	}
 	publish("due-deleted", 0, 1)

@@ -7,7 +7,6 @@ package audit
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -18,7 +17,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/klauspost/compress/s2"
 	"github.com/zeebo/xxh3"
 
 	"paddock/api"
@@ -315,9 +313,7 @@ func (l *Log) batchesOf(taken tallies) (batches []batch) {
 		slices.SortFunc(events, byTime)
 		// The name gives the span of the events' times, so that a reader can pass over it.
 		first, last := events[0].Time.Sub(hour)/time.Second, events[len(events)-1].Time.Sub(hour)/time.Second
-		text, _ := json.Marshal(file{format, events}) // package api's types always encode
-		content := slices.Clone(s2.Encode(nil, text)) // without the encoder's spare room
-		batches = append(batches, batch{hour, fmt.Sprintf(fileName, first, last, rand.Int64N(1e10)), content, l.shard(hour)})
+		batches = append(batches, batch{hour, fmt.Sprintf(fileName, first, last, rand.Int64N(1e10)), encodeFile(events), l.shard(hour)})
 	}
 	return batches
 }
@@ -355,14 +351,6 @@ func (l *Log) store(ctx context.Context, b batch) error {
 	return l.Storage.PutFile(ctx, name, n, b.Name, b.Content)
 }
 
-const (
-	format   = 1
-	fileName = "1-%04d%04d%010d" // as a page file's would be, which is what the janitor deletes
-)
-
-type file struct {
-	Format int              `json:"format"`
-	Events []api.AuditEvent `json:"events"`
-}
+const fileName = "1-%04d%04d%010d" // as a page file's would be, which is what the janitor deletes
 
 func byTime(a, b api.AuditEvent) int { return a.Time.Compare(b.Time) }

@@ -8,8 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/klauspost/compress/s2"
-
 	"paddock/api"
 	"paddock/internal/base/parallel"
 )
@@ -147,15 +145,11 @@ func load(ctx context.Context, archive Archive, spans []span) ([]api.AuditEvent,
 		if err != nil {
 			return nil, err
 		}
-		var f file
-		text, err := s2.Decode(nil, data)
-		if err == nil {
-			err = json.Unmarshal(text, &f)
+		events, err := decodeFile(data)
+		if err != nil {
+			return nil, fmt.Errorf("file %s is damaged, or from a later release: %w", s.Name, err)
 		}
-		if err != nil || f.Format != format {
-			return nil, fmt.Errorf("file %s is damaged, or of format %d and not %d: %w", s.Name, f.Format, format, err)
-		}
-		return f.Events, nil
+		return events, nil
 	})
 	return slices.Concat(lists...), err
 }
