@@ -122,7 +122,7 @@ func (b KeyBackup) LostSummary() string {
 // Shred is the optional body of POST /v1/tenants/{tenant}/shred.
 type Shred struct {
 	Tags []string `json:"tags,omitempty"` // as for a [Purge]
-	// LeftBehind gives up whatever tags the name's earlier tenants have in the backup from which the cluster was restored.
+	// LeftBehind gives up whatever tags the name's earlier tenants have only in a backup, after a restore or an old copy of storage.
 	LeftBehind bool `json:"left_behind,omitempty"`
 }
 

@@ -93,6 +93,9 @@ type LegalHoldList struct {
 	Holds []LegalHold `json:"holds"`
 }
 
+// UnreadableTags is the name by which a purge gives up the tags that damage hides. No tag can have it.
+const UnreadableTags = ".unreadable"
+
 // Purge is the optional body of POST /v1/tenants/{tenant}/purge.
 type Purge struct {
 	Tags []string `json:"tags,omitempty"` // it must name each that is still to be kept

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"crypto/rand"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
@@ -10,10 +11,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
+
 	"paddock/api"
 	"paddock/internal/base/crypt"
 	"paddock/internal/deploy/devcluster"
 	"paddock/internal/deploy/devcluster/devtest"
+	"paddock/internal/worker/keys"
 )
 
 // startFileSite starts a cluster whose master keys are files.
@@ -146,13 +150,16 @@ func TestAShredReachesTheNamesKeysThatOnlyTheirBackupHas(t *testing.T) {
 	plant := func(name string, id crypt.KeyID, at time.Time) string {
 		paths, _ := filepath.Glob(filepath.Join(keyPlace, "keys/*", name, "*"))
 		path := filepath.Join(filepath.Dir(paths[0]), fmt.Sprintf("%s.%019d", id, at.UnixMicro()))
-		s.must(os.Link(paths[0], path))
+		head := keys.Record{At: at, Wrapping: keys.Wrapping{KMS: master}, Wrapped: []byte("wrapped")}.Head().Append(nil)
+		text, _ := json.Marshal(head)
+		encoder, _ := zstd.NewWriter(nil)
+		s.must(os.WriteFile(path, encoder.EncodeAll(text, nil), 0o600))
 		return path
 	}
 	before, after := time.Now().Add(-time.Hour), time.Now().Add(time.Hour)
 	stays := map[string]bool{plant("acme", crypt.KeyID{1}, before): false, plant("acme", crypt.KeyID{2}, after): true, plant("acme-eu", crypt.KeyID{3}, before): true}
 
-	s.cli.Prints("", "tenant shred acme")
+	s.cli.Prints("", "tenant shred acme --left-behind")
 	s.backUp(place)
 	s.cli.Fails("it was shredded at", "backup export", place, "acme", "acme.db")
 	for path, want := range stays {

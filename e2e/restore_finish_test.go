@@ -89,6 +89,7 @@ func TestARestoredTenantsHistoryEndsWithALowerRetention(t *testing.T) {
 	s.restoreNoFiles(place)
 	s.admin("PUT /v1/settings", `{"retention_s": 1}`).is(http.StatusOK)
 	s.restoreSlowly(place, 12*time.Second) // two rounds of the janitor
+	s.confirmMigrations()
 	s.awaitStoredFiles("the latest content", 4.5e6)
 }
 

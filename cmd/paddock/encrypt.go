@@ -101,7 +101,7 @@ even in a locked backup. It says when the erasure will be complete, and names wh
 		Example: "  paddock tenant shred acme\n  paddock tenant shred acme --tags 2026-11,2026-12 --yes",
 	}
 	tags := cmd.Flags().StringSlice("tags", nil, "the `names` of its tags that are still to be kept, which are erased too")
-	leftBehind := cmd.Flags().Bool("left-behind", false, "in a restored cluster, also erase any tags of the name's earlier tenants that only the old backup has")
+	leftBehind := cmd.Flags().Bool("left-behind", false, "also erase any tags of the name's earlier tenants that only a backup has, after a restore or an old copy of storage")
 	addYesFlag(cmd)
 	return conn.command(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		if err := confirm(cmd, "This erases the tenant and every deleted tenant of that name for good, in all backups too.", args[0]); err != nil {

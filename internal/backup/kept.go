@@ -372,3 +372,12 @@ func heldIn(ctx context.Context, place Place, id string, holds map[string]*api.L
 	}
 	return "", nil
 }
+
+// recordOf returns an empty record for a place that has none yet.
+func recordOf(c api.StoredCluster) (*cluster.Record, error) {
+	record := new(cluster.Record)
+	if len(c.Record) == 0 {
+		return record, nil
+	}
+	return record, json.Unmarshal(c.Record, record)
+}

@@ -144,7 +144,7 @@ func (c keyCopier) catchUp(ctx context.Context, last api.KeyBackup) (api.KeyBack
 		return last, err
 	}
 	tenants, known := changes.Since(last.Changes)
-	if !known || last.Where != note.Where || last.Era != note.Era || last.Lost.Count > 0 { // a shred may have taken a lost one
+	if !known || last.Where != note.Where || last.Era != note.Era || last.Lost.Count > 0 { // a shred may have waived a lost one
 		note.Lost, err = c.compareAll(ctx, p)
 		tenants = changes.Names // a listing of all doesn't wait for a change that has only begun
 	}
@@ -179,6 +179,7 @@ func (c keyCopier) compareAll(ctx context.Context, p keyPlace) (api.LostKeys, er
 }
 
 // lostAmong describes the place's keys that the cluster lacks, given the hashes of the names that it didn't list.
+// It shreds one only on a waiver, since nobody has been asked about its tenant's tags.
 func (c keyCopier) lostAmong(ctx context.Context, p keyPlace, unlisted map[uint64]uint64) (lost api.LostKeys, _ error) {
 	var names []string
 	if err := p.List(ctx, keysFolder, func(object string, _ Tier) error {
@@ -190,6 +191,14 @@ func (c keyCopier) lostAmong(ctx context.Context, p keyPlace, unlisted map[uint6
 	}); err != nil {
 		return lost, err
 	}
+	source, err := c.cluster.describe(ctx, "cluster")
+	if err != nil {
+		return lost, err
+	}
+	waivers, err := recordOf(source)
+	if err != nil {
+		return lost, err
+	}
 	records, err := parallel.TryMap(ctx, namesAtOnce, slices.Compact(slices.Sorted(slices.Values(names))), func(ctx context.Context, name string) (keys.Record, error) {
 		if lacks, err := c.clusterLacks(ctx, name); !lacks {
 			return keys.Record{}, err
@@ -197,6 +206,9 @@ func (c keyCopier) lostAmong(ctx context.Context, p keyPlace, unlisted map[uint6
 		r, err := p.find(ctx, name)
 		if errors.Is(err, errDamaged) || errors.Is(err, fs.ErrNotExist) { // no master key would help, and `backup check` reports it
 			return keys.Record{}, nil
+		}
+		if err == nil && r.Live() && waivers.Waives(r.TenantName(), "", r.At) {
+			return keys.Record{}, p.keep(ctx, keys.Record{Name: name, Tenant: r.Tenant, At: source.Time, Shredded: true})
 		}
 		return r, err
 	})
@@ -246,9 +258,6 @@ func (c keyCopier) compare(ctx context.Context, p keyPlace, tenant string, held 
 				continue
 			}
 			copying.Go(func() error {
-				if err == nil && r.Shredded {
-					err = c.shredLost(ctx, p, r)
-				}
 				if err == nil {
 					err = p.keep(ctx, r)
 				}
@@ -259,28 +268,6 @@ func (c keyCopier) compare(ctx context.Context, p keyPlace, tenant string, held 
 			})
 		}
 	}
-}
-
-// shredLost extends a shred to the name's earlier keys that only the place has, since storage has gone back.
-// It comes before the place marks that shred as done.
-func (c keyCopier) shredLost(ctx context.Context, p keyPlace, shred keys.Record) error {
-	var earlier []keys.Record
-	err := p.List(ctx, tenantFolder(shred.TenantName()), func(object string, _ Tier) error {
-		name, whole := recordIn(object)
-		r := keys.Record{Name: name, At: shred.At}
-		if whole && r.TenantName() == shred.TenantName() && r.Fork() == "" && object < objectOf(r) {
-			r.Shredded = true
-			earlier = append(earlier, r)
-		}
-		return nil
-	})
-	for i := 0; i < len(earlier) && err == nil; i++ {
-		var lacks bool
-		if lacks, err = c.clusterLacks(ctx, earlier[i].Name); lacks {
-			err = p.keep(ctx, earlier[i])
-		}
-	}
-	return err
 }
 
 // afterRun compares all keys after a full pass, and otherwise those that have changed since the last run.

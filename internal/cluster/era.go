@@ -51,12 +51,17 @@ func (r *Record) NoteOldCopy() {
 
 func (r *Record) noteRewound() { r.Rewound = rand.Uint32() | 1 }
 
-// Unconfirmed says whether the record may have gone back since the operator last said that its migrations are current.
-// They may then lack an amendment, a rollback or a pause.
+// Unconfirmed says whether the record may have gone back since the operator last said that it is current. Its migrations may
+// then lack an amendment, a rollback or a pause, and it may lack an order to keep. So no tenant takes a migration, and nothing expires.
 func (r *Record) Unconfirmed() bool { return r.Rewound != r.Confirmed }
 
-// Confirm takes the operator's word that the migrations are current.
-func (r *Record) Confirm() { r.Confirmed = r.Rewound }
+// Confirm takes the operator's word that the record is current, and calls the janitor to all that has waited.
+func (r *Record) Confirm() {
+	if r.Unconfirmed() {
+		r.Confirmed, r.LostTags = r.Rewound, nil
+		r.Lowerings++
+	}
+}
 
 // StoreLosses are those that groups of stores have accepted.
 type StoreLosses struct {

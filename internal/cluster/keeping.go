@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -41,11 +42,18 @@ type Keeping struct {
 	Hold      *api.LegalHold // while there is one, nothing may be destroyed
 	Tags      []GroupTag     // its group's, by time
 	Ended     []TagID        // of all groups, in order
+	// Unconfirmed says that the record may have gone back, and so may lack a hold, a tag or a longer retention.
+	Unconfirmed bool
+	// Damage is why the tenant's head can't be read. Its group and its tags are then unknown.
+	Damage error
 }
+
+// Frozen says whether nothing of the tenant may expire, however old it is.
+func (k Keeping) Frozen() bool { return k.Hold != nil || k.Unconfirmed || k.Damage != nil }
 
 // Span returns how far back the tenant's history may be read, and must stay.
 func (k Keeping) Span() time.Duration {
-	if k.Hold != nil {
+	if k.Frozen() {
 		return Forever
 	}
 	return k.Retention
@@ -59,7 +67,7 @@ func (k Keeping) HasEnded(id TagID) bool {
 
 // Keeping returns that of a tenant, in a group by its stored name. A branch has none of its group's tags.
 func (r *Record) Keeping(tenant, group string, branch bool) Keeping {
-	k := Keeping{Retention: r.RetentionOf(group), Hold: r.LegalHolds[tenant], Ended: r.EndedTags}
+	k := Keeping{Retention: r.RetentionOf(group), Hold: r.LegalHolds[tenant], Ended: r.EndedTags, Unconfirmed: r.Unconfirmed()}
 	if !branch {
 		k.Tags = r.Tags[group]
 	}
@@ -74,20 +82,37 @@ func (r *Record) RetentionOf(group string) time.Duration {
 	return cmp.Or(r.Retentions[group], r.ClusterRetention())
 }
 
+// otherGroups is the key in [Record.WholeSince] for all that have none. A deleted group's name may be used again at any time.
+const otherGroups = "*"
+
+func (r *Record) wholeSince(group string) time.Time {
+	if since, noted := r.WholeSince[group]; noted {
+		return since
+	}
+	if since, noted := r.WholeSince[otherGroups]; noted || !r.FromBackup() {
+		return since
+	}
+	return r.WholeSince[""] // release 0.6.0 noted a restore only for the groups that it knew
+}
+
 // ChangeRetentions calls change, and notes what follows from it. now is not before this moment.
 func (r *Record) ChangeRetentions(now time.Time, change func()) {
-	was, lowered := map[string]time.Duration{"": r.RetentionOf("")}, false
-	for group := range r.Groups {
-		was[group] = r.RetentionOf(group)
+	was, whole, lowered := map[string]time.Duration{}, map[string]time.Time{}, false
+	groups := slices.Concat([]string{otherGroups, ""}, slices.Collect(maps.Keys(r.Groups)), slices.Collect(maps.Keys(r.Retentions)), slices.Collect(maps.Keys(r.WholeSince)))
+	for _, group := range groups {
+		was[group], whole[group] = r.RetentionOf(group), r.wholeSince(group)
 	}
-	cluster := r.ClusterRetention()
 	change()
-	for group, old := range was {
-		if lowered = lowered || r.RetentionOf(group) < old; r.RetentionOf(group) > old && now.Add(-old).After(r.WholeSince[group]) {
-			r.WholeSince = with(r.WholeSince, group, now.Add(-old).UTC())
+	for _, group := range groups { // otherGroups first, since the rest fall back on it
+		old, since := was[group], whole[group]
+		if lowered = lowered || r.RetentionOf(group) < old; r.RetentionOf(group) > old && now.Add(-old).After(since) {
+			since = now.Add(-old).UTC()
+		}
+		if !since.Equal(r.wholeSince(group)) || !since.Equal(whole[group]) { // release 0.6.0 reads only a group's own
+			r.WholeSince = with(r.WholeSince, group, since)
 		}
 	}
-	if lowered || r.ClusterRetention() < cluster {
+	if lowered {
 		r.Lowerings++
 	}
 }
@@ -101,7 +126,7 @@ func (r *Record) SetRetention(group string, retention time.Duration) {
 
 // BeginHistories notes that no group is whole before now. A restored cluster lacks the deleted tenants, and the commits that its backup missed.
 func (r *Record) BeginHistories(now time.Time) {
-	r.WholeSince = map[string]time.Time{"": now.UTC()}
+	r.WholeSince = map[string]time.Time{otherGroups: now.UTC(), "": now.UTC()}
 	for group := range r.Groups {
 		r.WholeSince[group] = now.UTC()
 	}
@@ -109,10 +134,10 @@ func (r *Record) BeginHistories(now time.Time) {
 
 // HistorySince returns the time from which every tenant of a group still has all its history. now is not before this moment.
 func (r *Record) HistorySince(group string, now time.Time) time.Time {
-	if since := now.Add(-r.RetentionOf(group)); since.After(r.WholeSince[group]) {
+	if since := now.Add(-r.RetentionOf(group)); since.After(r.wholeSince(group)) {
 		return since
 	}
-	return r.WholeSince[group]
+	return r.wholeSince(group)
 }
 
 // Tag returns a group's tag of that name, or nil.

@@ -52,6 +52,8 @@ type Record struct {
 	Tags       map[string][]GroupTag     `json:"tags,omitempty"`
 	EndedTags  []TagID                   `json:"ended_tags,omitempty"`
 	LegalHolds map[string]*api.LegalHold `json:"legal_holds,omitempty"` // by tenant
+	LostTags   []LostTag                 `json:"lost_tags,omitempty"`
+	Waivers    []Waiver                  `json:"waivers,omitempty"`
 
 	// These count only from level 4: see encryption.go.
 	Encryption map[string]Encryption `json:"encryption,omitempty"` // by the stored names of groups
@@ -80,7 +82,7 @@ type Record struct {
 	// StoreLosses have all ended an era.
 	StoreLosses StoreLosses `json:"store_losses,omitzero"`
 	// Rewound is a random mark of the last time that this record may have gone back, and Confirmed is the mark at which
-	// the operator last said that its migrations are current. See [Record.Unconfirmed].
+	// the operator last said that it is current. See [Record.Unconfirmed].
 	Rewound   uint32 `json:"rewound,omitempty"`
 	Confirmed uint32 `json:"confirmed,omitempty"`
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"paddock/internal/base/timing"
 	"paddock/internal/cluster"
 	"paddock/internal/worker/tenant/migrate"
 )
@@ -14,12 +15,28 @@ import (
 type hostCluster struct {
 	records *cluster.Records
 	node    *cluster.Node
+	orders  *cluster.Orders
 }
 
-func (c hostCluster) Concurrent() bool                 { return c.records.Current().Concurrent }
-func (c hostCluster) Record() *cluster.Record          { return c.records.Current() }
-func (c hostCluster) Reread(ctx context.Context) error { return c.records.Reread(ctx) }
-func (c hostCluster) StorageSilence() time.Duration    { return c.node.StorageSilence() }
+func (c hostCluster) Concurrent() bool              { return c.records.Current().Concurrent }
+func (c hostCluster) Record() *cluster.Record       { return c.records.Current() }
+func (c hostCluster) StorageSilence() time.Duration { return c.node.StorageSilence() }
+
+func (c hostCluster) Reread(ctx context.Context) error {
+	if err := c.records.Reread(ctx); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timing.Hold) // a checkpoint may be waiting
+	defer cancel()
+	return c.orders.Check(ctx)
+}
+
+func (c hostCluster) Verify(ctx context.Context) error {
+	if err := c.Refresh(ctx); err != nil {
+		return err
+	}
+	return c.orders.Check(ctx)
+}
 
 func (c hostCluster) Refresh(ctx context.Context) error {
 	_, err := c.records.Refresh(ctx)

@@ -77,6 +77,7 @@ type worker struct {
 	isolation *isolation.Watch
 	records   *cluster.Records
 	eras      *eras
+	cluster   hostCluster
 	clock     *clock.Clock
 	tokens    *token.Authority
 	outbox    *outbox.Outbox
@@ -90,6 +91,7 @@ type worker struct {
 	converter   convert.Converter
 	provisioner *provision.Provisioner
 	sealer      *history.Sealer
+	damage      history.Damage
 	tagChanges  *prometheus.CounterVec
 	past        *past.Server
 	commits     *commits.History
@@ -180,6 +182,7 @@ func (w *worker) join(ctx context.Context) (err error) {
 	w.outbox = outbox.New(w.budget.heap / heapPerOutboxByte)
 	w.storage = w.outbox.Watch(w.ledger.Watch(w.restorer))
 	w.clock = w.node.FollowTime()
+	w.cluster = hostCluster{w.records, w.node, w.records.RememberOrders(w.eras.checkRecord, w.clock.Now)}
 	w.tokens = w.followKeys()
 	w.ring = w.newRing()
 	return nil
@@ -223,7 +226,7 @@ func (w *worker) startTenants(ctx context.Context) (err error) {
 	w.host = tenant.New(tenant.Config{
 		Audit: w.events,
 		Node:  w.Node.Name, Storage: w.storage, Pages: w.pages, Keys: w.ring, Engine: w.engine, Converter: w.converter, Sealer: w.sealer, Clock: w.clock,
-		Cluster: hostCluster{w.records, w.node}, Tokens: w.tokens, Plans: hostPlans{w.records, w.eras}, Clients: w.records,
+		Cluster: w.cluster, Tokens: w.tokens, Plans: hostPlans{w.records, w.eras}, Clients: w.records,
 		Recovering:    w.node.Peers().Health().Recovering,
 		ReceiptMemory: w.budget.receipts, CopyMemory: w.budget.copies, TempDir: w.tempDir(), Crowded: w.budget.crowded, Note: w.ledger.Note, Outbox: w.outbox,
 		Ask: func(ctx context.Context, node string, req *call.Request) (call.Answer, error) {
@@ -274,7 +277,7 @@ func (w *worker) startTenants(ctx context.Context) (err error) {
 
 func (w *worker) startChores(context.Context) error {
 	janitor := &history.Janitor{
-		Storage: w.storage, Cache: w.pages, Sealer: w.sealer, Record: w.records.Current, Reread: w.records.Reread, EndTags: w.endTags,
+		Storage: w.storage, Cache: w.pages, Sealer: w.sealer, Record: w.records.Current, Reread: w.cluster.Reread, Damage: &w.damage, EndTags: w.endTags,
 		Active: w.elected(".janitor"), Crew: w.crew, Distant: w.stores == nil, Expire: w.expire, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	}
 	w.tasks.Go(func() { janitor.Run(w.ctx) })
@@ -328,7 +331,7 @@ func (w *worker) serveClients(context.Context) error {
 	w.runUntilClosed(w.events.Run) // and so until the server has answered its last request
 	w.tenants = &admin.Tenants{
 		Storage: w.storage, Router: w.router, Provisioner: w.provisioner, Fleet: fleet, Migrations: w.migrations,
-		Pages: w.pages, Record: w.records.Current, Refresh: w.records.Refresh, Cluster: w.Node.Cluster, Past: w.past.Finder, Sealer: w.sealer,
+		Pages: w.pages, Record: w.records.Current, Refresh: w.records.Refresh, Verify: w.cluster.Verify, Cluster: w.Node.Cluster, Past: w.past.Finder, Sealer: w.sealer,
 	}
 	borrowing := borrower.New(borrower.Config{
 		Router: w.router, Peers: w.node.Peers(), Copies: w.host.Standbys(), Vouch: w.replicator.Vouch, Recheck: w.tokens.Recheck, Clients: w.records,

@@ -121,10 +121,9 @@ func (f *Finder) Tags(ctx context.Context, name string) ([]Tagged, error) {
 	return f.tags(ctx, name, lease.TenantID{})
 }
 
-// tags leaves out all tenants but the live one if it is given an id.
-func (f *Finder) tags(ctx context.Context, name string, only lease.TenantID) (all []Tagged, _ error) {
+// Sources returns the tenants that have or had a name, the latest first. It leaves out all but the live one if it is given an id.
+func (f *Finder) Sources(ctx context.Context, name string, only lease.TenantID) (sources []history.Source, _ error) {
 	live, err := f.live(ctx, name, lease.Head{})
-	var sources []history.Source
 	if err == nil && only == (lease.TenantID{}) {
 		sources, err = f.namesakes(ctx, name, live.Head)
 	}
@@ -133,6 +132,14 @@ func (f *Finder) tags(ctx context.Context, name string, only lease.TenantID) (al
 	}
 	if err != nil || len(sources) == 0 {
 		return nil, cmp.Or(err, noTenant(name))
+	}
+	return sources, nil
+}
+
+func (f *Finder) tags(ctx context.Context, name string, only lease.TenantID) (all []Tagged, _ error) {
+	sources, err := f.Sources(ctx, name, only)
+	if err != nil {
+		return nil, err
 	}
 	for _, s := range sources {
 		its, err := s.AllTags(ctx)

@@ -75,9 +75,11 @@ type Cluster interface {
 	Concurrent() bool
 	// Record returns the one that says what tenants keep.
 	Record() *cluster.Record
-	// Reread returns once Record has every change from before the call. No history expires without that.
+	// Reread is as in [tags.Authority]. No history expires without that.
 	Reread(context.Context) error
-	// Refresh is Reread for a caller that can't do its work later. It tries even if the last try has failed.
+	// Verify is Reread for a caller that can't do its work later. It tries even if the last try has failed.
+	Verify(context.Context) error
+	// Refresh returns once Record has every change from before the call.
 	Refresh(context.Context) error
 	// StorageSilence says how long this worker has been without an answer from storage.
 	StorageSilence() time.Duration

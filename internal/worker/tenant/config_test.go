@@ -38,6 +38,7 @@ func (s stub) Record() *cluster.Record {
 var hourly = &cluster.Record{Retention: time.Hour}
 
 func (stub) Refresh(context.Context) error { return nil }
+func (stub) Verify(context.Context) error  { return nil }
 
 func (s stub) Reread(ctx context.Context) error {
 	if s.reread == nil {

@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -68,16 +69,14 @@ func (t *tenant) deleteAsStored(ctx context.Context, how api.Delete) error {
 
 // mayDelete refuses what a legal hold or a tag forbids, by a record that misses no change from before the call.
 func (t *tenant) mayDelete(ctx context.Context, how api.Delete) error {
-	cfg := &t.host.cfg
-	passed := cfg.Clock.Passed()
-	if err := cfg.Cluster.Refresh(ctx); err != nil {
+	if !how.Purge { // which destroys nothing
+		return cmp.Or(t.host.cfg.Cluster.Refresh(ctx), tags.CheckHold(t.keeping()))
+	}
+	permit, err := t.permit(ctx, t.tenure.Head())
+	if err != nil {
 		return err
 	}
-	tagged, _ := tags.Of(t.name, t.tenure.Head(), cfg.Cluster.Record()) // a tenant whose head can't be read can still be purged
-	if !how.Purge {
-		return tags.CheckHold(tagged.Keeping)
-	}
-	return history.Source{Tenant: tagged, Cache: cfg.Pages}.CheckPurge(ctx, how.Tags, passed)
+	return history.CheckPurge(ctx, t.host.cfg.Pages, permit, how.Tags)
 }
 
 // delete runs while no checkpoint can. So a call that places a hold or makes a tag, and then has a checkpoint made, comes wholly before or after.

@@ -6,7 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"paddock/internal/base/lease"
 	"paddock/internal/cluster"
+	"paddock/internal/worker/tenant/tags"
 )
 
 // pasts are the reads of a tenant's history that are under way.
@@ -35,6 +37,14 @@ func (s *saver) pinPast(span time.Duration) (unpin func()) {
 // keeping returns what the cluster record asks the tenant to keep, as far as this worker knows.
 func (t *tenant) keeping() cluster.Keeping {
 	return t.host.cfg.Cluster.Record().Keeping(t.name, t.member.Group, t.member.Branch)
+}
+
+// permit is for an operator's order, or a change of the tags.
+func (t *tenant) permit(ctx context.Context, head lease.Head) (tags.Permit, error) {
+	cfg := &t.host.cfg
+	return tags.Authority{Passed: cfg.Clock.Passed, Reread: cfg.Cluster.Verify, Record: cfg.Cluster.Record}.Permit(ctx, func(r *cluster.Record) (tags.Tenant, error) {
+		return tags.Of(t.name, head, r)
+	})
 }
 
 // confirmRetention is like retention, but misses no change from before the call.

@@ -95,8 +95,8 @@ func (t *tenant) changeTags(ctx context.Context, order history.Order) (out histo
 		return out, err
 	}
 	cfg := &t.host.cfg
-	c := history.Change{AsOf: cfg.Clock.Passed(), Order: order, Lease: func() lease.Number { return t.tenure.Head().Lease }, Renew: t.tenure.Renew}
-	if err := cfg.Cluster.Refresh(ctx); err != nil {
+	c := history.Change{Order: order, Lease: func() lease.Number { return t.tenure.Head().Lease }, Renew: t.tenure.Renew}
+	if c.Permit, err = t.permit(ctx, t.tenure.Head()); err != nil {
 		return out, err
 	}
 	if err := d.awaitDated(ctx); err != nil {

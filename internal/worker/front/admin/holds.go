@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -16,7 +17,6 @@ import (
 	"paddock/internal/base/parallel"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
-	"paddock/internal/worker/past"
 	"paddock/internal/worker/tenant/history"
 	"paddock/internal/worker/tenant/settings"
 	"paddock/internal/worker/tenant/tags"
@@ -175,24 +175,40 @@ type heldSurvey struct {
 	pending map[cluster.TagID]string
 }
 
+// surveyHeld needs no key. A table that is damaged counts as having sealed nothing, and so holds up only its own group's tags.
 func (t *Tenants) surveyHeld(ctx context.Context) (*heldSurvey, error) {
-	record, err := read(ctx, t.Fleet.Records.Refresh)
-	if err != nil {
+	if err := t.verify(ctx); err != nil {
 		return nil, err
 	}
 	const atOnce = 16
-	all, err := parallel.TryMap(ctx, atOnce, slices.Collect(maps.Keys(record.LegalHolds)), func(ctx context.Context, name string) ([]past.Tagged, error) {
-		its, err := t.tagsOf(ctx, name)
+	s := &heldSurvey{t.Record(), map[cluster.TagID]string{}}
+	held := slices.Collect(maps.Keys(s.record.LegalHolds))
+	all, err := parallel.TryMap(ctx, atOnce, held, func(ctx context.Context, name string) ([]tags.Tag, error) {
+		pending, err := read(ctx, func(ctx context.Context) ([]tags.Tag, error) { return t.pendingOf(ctx, name) })
 		if err != nil && api.CodeOf(err) != api.TenantNotFound {
 			return nil, fmt.Errorf("the tags of %s, which is under a legal hold: %w", name, err)
 		}
-		return slices.DeleteFunc(its, func(one past.Tagged) bool { return one.Tag.Sealed() || one.Tag.Lost }), nil
+		return pending, nil
 	})
-	s := &heldSurvey{record, map[cluster.TagID]string{}}
-	for _, one := range slices.Concat(all...) {
-		s.pending[one.Tag.ID] = one.Name
+	for i := 0; i < len(all) && err == nil; i++ {
+		for _, tag := range all[i] {
+			s.pending[tag.ID] = held[i]
+		}
 	}
 	return s, err
+}
+
+// pendingOf returns the groups' tags that some tenant of a name may have yet to seal.
+func (t *Tenants) pendingOf(ctx context.Context, name string) (pending []tags.Tag, _ error) {
+	sources, err := t.Past.Sources(ctx, name, lease.TenantID{})
+	for i := 0; i < len(sources) && err == nil; i++ {
+		var its []tags.Tag
+		if sources[i].Behind() {
+			its, err = sources[i].Outlines(ctx, time.Time{})
+		}
+		pending = append(pending, slices.DeleteFunc(its, func(tag tags.Tag) bool { return !tag.Group || tag.Sealed() || tag.Lost })...)
+	}
+	return pending, err
 }
 
 // checkEnd refuses to end a tag in a record that is about to be stored, if a held tenant might lose it.

@@ -26,7 +26,7 @@ func (t *Tenants) Shred(ctx context.Context, name string, how api.Shred) (done a
 	if err := t.checkShred(ctx, name); err != nil {
 		return done, err
 	}
-	if t.Record().FromBackup() && !how.LeftBehind {
+	if !how.LeftBehind {
 		if err := t.checkNoneLeftBehind(ctx, name); err != nil {
 			return done, err
 		}
@@ -35,6 +35,9 @@ func (t *Tenants) Shred(ctx context.Context, name string, how api.Shred) (done a
 		return done, err
 	}
 	doomed, err := t.doomedKeys(ctx, name)
+	if err == nil && how.LeftBehind {
+		err = t.waive(ctx, cluster.Waiver{Tenant: name, All: true})
+	}
 	done.Tenant = name
 	for i := 0; i < len(doomed) && err == nil; i++ {
 		shredding, cancel := context.WithTimeout(ctx, storageWait)
@@ -100,10 +103,17 @@ func (t *Tenants) checkShred(ctx context.Context, name string) error {
 }
 
 // checkNoneLeftBehind refuses to destroy the key of a tenant that the cluster doesn't have. A restore brings
-// the keys of deleted tenants, but not their tags, so no purge would ask about those.
+// all keys, but not every tenant that has one, and storage that has gone back leaves keys in their backup. No purge would ask about those tenants' tags.
 func (t *Tenants) checkNoneLeftBehind(ctx context.Context, name string) error {
 	if err := t.checkUnheld(ctx, name); err != nil { // which no flag overrides
 		return err
+	}
+	if slices.ContainsFunc(t.Record().KeyBackups, func(b api.KeyBackup) bool { return slices.Contains(b.Lost.Tenants, name) }) {
+		return api.Errorf(api.Kept, "storage has lost an earlier %[1]s, whose key and tags only the backup has: "+
+			"see them with `paddock backup tags PLACE %[1]s`, and add --left-behind to erase those too", name)
+	}
+	if !t.Record().FromBackup() {
+		return nil
 	}
 	records, err := t.keysOf(ctx, name)
 	if err != nil {
@@ -152,7 +162,7 @@ func (t *Tenants) doomedKeys(ctx context.Context, name string) ([]keys.Record, e
 	}
 	kept, err := t.kept(ctx, name)
 	if err == nil {
-		err = cmp.Or(t.refresh(ctx), t.checkUnheld(ctx, name), call.CheckAwaited(ctx))
+		err = cmp.Or(t.verify(ctx), t.checkUnheld(ctx, name), call.CheckAwaited(ctx))
 	}
 	return slices.DeleteFunc(records, func(r keys.Record) bool {
 		return !isKey(r) || slices.ContainsFunc(kept, func(k deleted.Tenant) bool { return k.Head.Tenant == r.Tenant })

@@ -164,6 +164,7 @@ func (s survey) judge() api.Status {
 	s.judgeBackup(&f)
 	s.judgeEncryption(&f)
 	s.judgeKeys(&f)
+	s.judgeKeeping(&f)
 	judgeLag(s.lag, &f)
 	s.judgeMigrations(&f)
 	status := api.Status{Redundant: len(f.risks) == 0, Problems: append(append([]api.Problem{}, f.risks...), f.notes...)}

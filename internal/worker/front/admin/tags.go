@@ -150,6 +150,9 @@ func (t *Tenants) DeleteTag(ctx context.Context, tenant, name string, purge bool
 	order := history.Order{Do: history.Delete, Name: name, ID: found.Tag.ID}
 	if purge {
 		order.Do = history.Purge
+		if err := t.waiveTags(ctx, tenant, []string{name}); err != nil {
+			return err
+		}
 	}
 	_, err = t.orderTag(ctx, tenant, found, order)
 	return err
@@ -183,8 +186,12 @@ func (t *Tenants) orderTag(ctx context.Context, tenant string, of past.Tagged, o
 
 func (t *Tenants) orderDeleted(ctx context.Context, key string, o history.Order) (tag api.Tag, refusal error) {
 	_, err := storage.Update(ctx, t.Storage, key, func(_ lease.Number, head lease.Head) (_ lease.Head, err error) {
-		c := history.Change{AsOf: t.Pages.Clock().Passed(), Order: o}
-		if c.Record, err = t.Fleet.Records.Refresh(ctx); err != nil {
+		c := history.Change{Order: o}
+		kept, err := deleted.Read(key, head)
+		if err == nil {
+			c.Permit, err = t.permit(ctx, kept)
+		}
+		if err != nil {
 			return head, err
 		}
 		if refusal = api.Errorf(api.TenantNotFound, "the deleted tenant is no longer kept"); head.Exists() {
@@ -358,7 +365,7 @@ func (t *Tenants) EndTags(ctx context.Context, passed time.Time) (ended []api.Ta
 		all, ended = map[cluster.TagID]string{}, nil
 		for group, its := range r.Tags {
 			for _, g := range its {
-				if !g.Until.IsZero() && !g.Until.After(passed) && (held == nil || held.checkEnd(r, group, g) == nil) {
+				if !g.Until.IsZero() && !g.Until.After(passed) && !r.Unconfirmed() && (held == nil || held.checkEnd(r, group, g) == nil) {
 					all[g.ID], ended = group, append(ended, describeGroupTag(group, g))
 				}
 			}

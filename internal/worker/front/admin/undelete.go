@@ -54,7 +54,7 @@ func (t *Tenants) expired(k deleted.Tenant) bool {
 
 func (t *Tenants) keeping(k deleted.Tenant) cluster.Keeping { return t.sourceOf(k).Keeping }
 
-// sourceOf has no tags for a tenant whose head can't be read.
+// sourceOf keeps everything of a tenant whose head can't be read.
 func (t *Tenants) sourceOf(k deleted.Tenant) history.Source {
 	tagged, _ := history.OfDeleted(k, t.Record())
 	return history.Source{Tenant: tagged, Cache: t.Pages}
@@ -113,6 +113,11 @@ func (t *Tenants) Undelete(ctx context.Context, name string, order api.Undelete)
 	since := target.Promised
 	if as == name && order.ID == "" {
 		since = old.Head.Born // if a later tenant has been deleted since the listing, this one is no longer the latest
+	}
+	if hasTags(old) && !target.Head.Exists() {
+		if err := deleted.Revive(ctx, t.Storage, old); err != nil {
+			return api.Tenant{}, noStorage(err)
+		}
 	}
 	head, err := t.revive(ctx, old, as, since, order.Point)
 	if outside, ok := errors.AsType[*history.RangeError](err); ok {
@@ -206,6 +211,9 @@ func (t *Tenants) Purge(ctx context.Context, name string, named ...string) error
 	if err := t.checkPurge(ctx, name, named); err != nil {
 		return err
 	}
+	if err := t.waiveTags(ctx, name, named); err != nil {
+		return err
+	}
 	for found := false; ; found = true {
 		kept, err := t.purgeKept(ctx, name, named)
 		if err != nil {
@@ -235,15 +243,6 @@ func (t *Tenants) Purge(ctx context.Context, name string, named ...string) error
 	}
 }
 
-// checkErasure calls check with a time that has passed, once [Tenants.Record] has every hold and tag from before that.
-func (t *Tenants) checkErasure(ctx context.Context, check func(passed time.Time) error) error {
-	passed := t.Pages.Clock().Passed()
-	if err := t.refresh(ctx); err != nil {
-		return err
-	}
-	return check(passed)
-}
-
 func (t *Tenants) refresh(ctx context.Context) error {
 	if t.Refresh == nil {
 		return nil
@@ -254,25 +253,30 @@ func (t *Tenants) refresh(ctx context.Context) error {
 
 // checkPurge refuses a purge before it has erased any of the name's tenants. Each erasure looks again, since a hold or a tag may come meanwhile.
 func (t *Tenants) checkPurge(ctx context.Context, name string, named []string) error {
-	return t.checkErasure(ctx, func(passed time.Time) error {
-		if err := t.checkUnheld(ctx, name); err != nil {
+	passed := t.Pages.Clock().Passed()
+	if err := cmp.Or(t.verify(ctx), t.checkUnheld(ctx, name)); err != nil {
+		return err
+	}
+	kept, err := t.kept(ctx, name)
+	if err != nil {
+		return err
+	}
+	var sources []history.Source
+	for _, k := range kept {
+		sources = append(sources, t.sourceOf(k))
+	}
+	if head, err := t.head(ctx, name); err == nil {
+		live, _ := tags.Of(name, head, t.Record()) // as in sourceOf
+		sources = append(sources, history.Source{Tenant: live, Cache: t.Pages})
+	}
+	var all []tags.Tag
+	for _, s := range sources {
+		its, err := read(ctx, func(ctx context.Context) ([]tags.Tag, error) { return s.Outlines(ctx, passed) })
+		if all = append(all, its...); err != nil {
 			return err
 		}
-		kept, err := t.kept(ctx, name)
-		if err != nil {
-			return err
-		}
-		var sources []history.Source
-		for _, k := range kept {
-			sources = append(sources, t.sourceOf(k))
-		}
-		if head, err := t.head(ctx, name); err == nil {
-			live, _ := tags.Of(name, head, t.Record()) // as in sourceOf
-			sources = append(sources, history.Source{Tenant: live, Cache: t.Pages})
-		}
-		all, err := read(ctx, func(ctx context.Context) ([]tags.Tag, error) { return history.ReadableTags(ctx, passed, sources...) })
-		return cmp.Or(err, tags.CheckPurge(all, named, passed))
-	})
+	}
+	return tags.CheckPurge(all, named, passed)
 }
 
 // purgeKept says whether the name had deleted tenants. It ends their records, and only then fences any undelete that has seen one.
@@ -284,7 +288,11 @@ func (t *Tenants) purgeKept(ctx context.Context, name string, named []string) (b
 	for _, k := range kept {
 		ctx, cancel := context.WithTimeout(ctx, storageWait)
 		err = errors.Join(err, deleted.Purge(ctx, t.Storage, k, func(k deleted.Tenant) error {
-			return t.checkErasure(ctx, func(passed time.Time) error { return t.sourceOf(k).CheckPurge(ctx, named, passed) })
+			permit, err := t.permit(ctx, k)
+			if err != nil {
+				return err
+			}
+			return history.CheckPurge(ctx, t.Pages, permit, named)
 		}))
 		cancel()
 	}

@@ -41,8 +41,9 @@ type Janitor struct {
 	Cache   *pages.Cache
 	Sealer  *Sealer
 	Record  func() *cluster.Record
-	// Reread, if set, returns once Record has every change from before the call. Nothing expires without that.
+	// Reread, if set, is as in [tags.Authority]. Nothing expires without that.
 	Reread func(context.Context) error
+	Damage *Damage // if set, it hears of the heads that can't be read
 	// Active says whether this worker should find the work now. Several at once are safe,
 	// but get in each other's way.
 	Active func() bool
@@ -65,13 +66,22 @@ var errNotDue = errors.New("the tenant is open, or has been tidied")
 // passed is the time by which things expire. No single clock can move it forward.
 func (j *Janitor) passed() time.Time { return j.Cache.Clock().Passed() }
 
-// confirmed returns a time that has passed, and a record that has every change from before that time.
-func (j *Janitor) confirmed(ctx context.Context) (passed time.Time, record *cluster.Record, err error) {
-	passed = j.passed()
-	if j.Reread != nil {
-		err = j.Reread(ctx)
+func (j *Janitor) reread(ctx context.Context) error {
+	if j.Reread == nil {
+		return nil
 	}
-	return passed, j.Record(), err
+	return j.Reread(ctx)
+}
+
+// permit is for the tenant of a head that the janitor has claimed.
+func (j *Janitor) permit(ctx context.Context, name string, head lease.Head) (tags.Permit, error) {
+	p, err := tags.Authority{Passed: j.passed, Reread: j.reread, Record: j.Record}.Permit(ctx, func(r *cluster.Record) (tags.Tenant, error) {
+		if deleted.IsKey(name) {
+			return tenantIn(name, head, r)
+		}
+		return tags.Of(name, head, r)
+	})
+	return p, cmp.Or(err, p.Keeping.Damage)
 }
 
 // dueBy is at least 1, the sweep time of a deleted tenant, whose files go whatever the time is.
@@ -89,7 +99,9 @@ func (j *Janitor) tidy(ctx context.Context, name string) error {
 		if !j.due(state.Head) {
 			return true, errNotDue
 		}
-		return false, nil
+		t, _ := tenantIn(name, state.Head, j.Record())
+		j.Damage.note(name, t.Keeping.Damage)
+		return false, t.Keeping.Damage
 	}, func(_ lease.Number, head lease.Head) (lease.Head, error) {
 		if !j.due(head) {
 			return head, errNotDue
@@ -127,7 +139,7 @@ func (j *Janitor) tidy(ctx context.Context, name string) error {
 		return err
 	}
 	// A plan under new terms may have passed this name meanwhile, and taken it for due.
-	if _, record, err := j.confirmed(ctx); err != nil || termsOf(record) == planned {
+	if err := j.reread(ctx); err != nil || termsOf(j.Record()) == planned {
 		return err
 	}
 	return j.advance(ctx, name, j.Record())
@@ -174,13 +186,13 @@ func (j *Janitor) shorten(ctx context.Context, name string, head lease.Head) (le
 	if err != nil {
 		return head, err
 	}
-	passed, record, err := j.confirmed(ctx)
+	permit, err := j.permit(ctx, name, head)
 	if err != nil {
 		return head, err
 	}
-	t, err := tags.Of(name, head, record)
-	if manifest = manifest.Before(j.Cache.Clock().Date()); err == nil && t.Span() != cluster.Forever {
-		manifest, err = files.Expire(ctx, manifest, passed.Add(-t.Span()))
+	manifest = manifest.Before(j.Cache.Clock().Date())
+	if cutoff, expires := permit.Cutoff(); expires {
+		manifest, err = files.Expire(ctx, manifest, cutoff)
 	}
 	head.Manifest = manifest.Bytes()
 	return head, err

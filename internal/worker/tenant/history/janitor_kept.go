@@ -11,7 +11,6 @@ import (
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagefile"
 	"paddock/internal/worker/tenant/deleted"
-	"paddock/internal/worker/tenant/tags"
 )
 
 // This file has the janitor's work on tags, and on deleted tenants.
@@ -22,8 +21,8 @@ const sealTimeout = tidyTimeout - 30*time.Second
 // tendTags brings the table of a cold or a deleted tenant up to date. It returns the last head that it settled, and the
 // second before which a further visit would be in vain.
 func (j *Janitor) tendTags(ctx context.Context, name string, head lease.Head) (_ lease.Head, notBefore int64, _ error) {
-	t, ok := j.tenantOf(name, head)
-	if !ok || !t.Due(j.passed()) {
+	t, _ := tenantIn(name, head, j.Record()) // the visit has been through that
+	if t.Deleted && t.DeletedAt.IsZero() || !t.Due(j.passed()) {
 		return head, 0, nil
 	}
 	tended, out, err := j.applyTags(ctx, name, head, false)
@@ -54,32 +53,16 @@ func (j *Janitor) tendTags(ctx context.Context, name string, head lease.Head) (_
 	return tended, notBefore, j.Storage.Publish(ctx, name, tended)
 }
 
-// tenantOf returns the tenant of a head, unless that is of something else.
-func (j *Janitor) tenantOf(name string, head lease.Head) (t tags.Tenant, ok bool) {
-	if !deleted.IsKey(name) {
-		t, err := tags.Of(name, head, j.Record())
-		return t, err == nil && head.Exists() && lease.ValidName(name)
-	}
-	kept, err := deleted.Read(name, head)
-	if err == nil {
-		t, err = OfDeleted(kept, j.Record())
-	}
-	return t, err == nil && head.Exists() && !kept.At.IsZero()
-}
-
 // applyTags returns a head with a new table, which has yet to be published.
 func (j *Janitor) applyTags(ctx context.Context, name string, head lease.Head, onlyBinding bool) (_ lease.Head, out Outcome, err error) {
 	ctx, cancel := context.WithTimeout(ctx, sealTimeout)
 	defer cancel()
 	c := Change{OnlyBinding: onlyBinding, Lease: func() lease.Number { return head.Lease }}
-	if c.AsOf, c.Record, err = j.confirmed(ctx); err != nil {
+	if c.Permit, err = j.permit(ctx, name, head); err != nil {
 		return head, out, errors.Join(pages.ErrUnavailable, err)
 	}
 	if deleted.IsKey(name) {
 		return j.Sealer.ApplyDeleted(ctx, j.Storage, name, head, c)
-	}
-	if c.Tenant, err = tags.Of(name, head, c.Record); err != nil {
-		return head, out, err
 	}
 	// A commit since the claim needs a later lease. It may be dated before AsOf, but the publish then fails.
 	if out, err = j.Sealer.Apply(ctx, c); err == nil {
@@ -99,25 +82,25 @@ func (j *Janitor) review(ctx context.Context, key string, record lease.Head) (le
 	if kept.At.IsZero() {
 		return deleted.Dated(record, kept, j.Cache.Clock().Latest()), nil
 	}
-	t, _ := OfDeleted(kept, j.Record()) // one whose head can't be read has no tag that could be
-	if !record.Exists() || !kept.Expired(j.passed(), t.Span()) {
+	t, err := OfDeleted(kept, j.Record())
+	if !record.Exists() {
 		return record, nil
 	}
-	passed, confirmed, err := j.confirmed(ctx)
-	if t, _ = OfDeleted(kept, confirmed); err != nil || t.Keeping.Hold != nil || t.Behind() || !kept.Expired(passed, t.Span()) {
+	if err != nil || !kept.Expired(j.passed(), t.Span()) {
 		return record, err
 	}
-	if t.Manifest.Tags.Table != (pagefile.Block{}) && !kept.OnlyTags {
+	permit, err := j.permit(ctx, key, record)
+	if err != nil || !permit.Outlived() {
+		return record, err
+	}
+	if permit.Manifest.Tags.Table != (pagefile.Block{}) && !kept.OnlyTags {
 		var out Outcome
-		if record, out, err = j.applyTags(ctx, key, record, true); err != nil {
+		if record, out, err = j.applyTags(ctx, key, record, !kept.Revived); err != nil {
 			return record, err
 		}
-		t.Manifest.Tags = out.Tags
+		permit.Manifest.Tags = out.Tags
 	}
-	if t.Manifest.Tags.Table == (pagefile.Block{}) {
-		return deleted.Ended(record), nil
-	}
-	return deleted.Reduced(record, kept), nil
+	return permit.Expire(record, kept), nil
 }
 
 // sweepKept is sweep for the record of a deleted tenant.

@@ -25,33 +25,31 @@ func OfDeleted(kept deleted.Tenant, record *cluster.Record) (tags.Tenant, error)
 }
 
 // CheckPurge refuses to erase a tenant that has a legal hold, or a tag which is still to be kept and isn't named.
-func (s Source) CheckPurge(ctx context.Context, named []string, passed time.Time) error {
-	all, err := ReadableTags(ctx, passed, s)
-	return cmp.Or(tags.CheckHold(s.Keeping), err, tags.CheckPurge(all, named, passed))
+func CheckPurge(ctx context.Context, cache *pages.Cache, p tags.Permit, named []string) error {
+	all, err := Source{Tenant: p.Tenant, Cache: cache}.Outlines(ctx, p.AsOf)
+	return cmp.Or(tags.CheckHold(p.Keeping), err, tags.CheckPurge(all, named, p.AsOf))
 }
 
-// ReadableTags returns some tenants' tags, without the rows of a table that is damaged. Those keep nothing from being purged.
-func ReadableTags(ctx context.Context, passed time.Time, of ...Source) (all []tags.Tag, err error) {
-	for _, s := range of {
-		var table tags.Table
-		if s.Manifest.Tags.Table != (pagefile.Block{}) {
-			if table, err = s.tableOutline(ctx); err != nil && !errors.Is(err, storage.ErrNoFile) && !errors.Is(err, pages.ErrCorrupt) {
-				return nil, err
-			}
+// Outlines is [Source.AllTags] without their digests, and needs no key. If damage hides any, it has [tags.Unreadable] for those,
+// and the group's tags as pending.
+func (s Source) Outlines(ctx context.Context, passed time.Time) (all []tags.Tag, err error) {
+	var table tags.Table
+	if s.Manifest.Tags.Table != (pagefile.Block{}) {
+		if table, err = s.tableOutline(ctx); err != nil && !errors.Is(err, storage.ErrNoFile) && !errors.Is(err, pages.ErrCorrupt) {
+			return nil, err
 		}
-		all = append(all, s.Tags(table, passed)...)
 	}
-	return all, nil
+	if err != nil || s.Keeping.Damage != nil {
+		all = []tags.Tag{tags.Unreadable()}
+	}
+	return append(all, s.Tags(table, passed)...), nil
 }
 
-// ApplyDeleted is [Sealer.Apply] for the deleted tenant whose record the caller has claimed. It returns the record with the new table.
+// ApplyDeleted is [Sealer.Apply] for the deleted tenant whose record the caller has claimed, and has the permit for. It returns the record with the new table.
 // The files go beneath the name, under whatever lease that has now, since no claim of the name may disturb a namesake.
 func (s *Sealer) ApplyDeleted(ctx context.Context, in storage.Heads, key string, record lease.Head, c Change) (lease.Head, Outcome, error) {
 	kept, err := deleted.Read(key, record)
-	if err == nil {
-		c.Tenant, err = OfDeleted(kept, c.Record)
-	}
-	if err != nil {
+	if err := cmp.Or(err, c.Keeping.Damage); err != nil {
 		return record, Outcome{}, err
 	}
 	state, err := in.Read(ctx, kept.Name)

@@ -149,7 +149,7 @@ func (j *Janitor) check(ctx context.Context, piece []byte) ([]byte, error) {
 	version, name := r.Uint(), r.Text()
 	err := r.Close()
 	if err == nil && j.Record().Version < version {
-		_, _, err = j.confirmed(ctx)
+		err = j.reread(ctx)
 	}
 	if err != nil {
 		return nil, err
@@ -206,16 +206,14 @@ func plannedVisit(name string, head lease.Head, record *cluster.Record) int64 {
 		}
 		return Earlier(t.Manifest.ExpiresAt(t.Keeping.Span()), t.DueAt())
 	}
-	kept, err := deleted.Read(name, head)
-	if err != nil {
-		return 0
-	}
-	t, _ := OfDeleted(kept, record) // its retention ends all the same
+	t, err := tenantIn(name, head, record)
 	switch {
-	case kept.At.IsZero():
+	case errors.Is(err, errNoTenant):
+		return 0
+	case err != nil || t.DeletedAt.IsZero():
 		return lease.SweepNow
-	case !kept.OnlyTags:
-		return Earlier(max(kept.Until(t.Keeping.Span()).Unix()+1, 1), t.DueAt())
+	case !t.OnlyTags:
+		return Earlier(max(t.DeletedAt.Add(t.Keeping.Span()).Unix()+1, 1), t.DueAt())
 	}
 	return t.DueAt()
 }

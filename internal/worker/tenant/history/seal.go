@@ -42,11 +42,8 @@ const (
 
 // A Change is one of a tenant's table. Whoever makes it holds the head's lease, lets no history expire meanwhile, and publishes the result.
 type Change struct {
-	// Tenant has a settled head, with every commit from before AsOf.
-	tags.Tenant
-	// AsOf has passed, and Record was read after it. So was the tenant's Keeping.
-	AsOf   time.Time
-	Record *cluster.Record
+	// Permit has a settled head, with every commit from before its AsOf.
+	tags.Permit
 	// Lease, Renew and NamedAfter are as in [pagefile.Builder].
 	Lease      func() lease.Number
 	Renew      func(context.Context, lease.Number) bool
@@ -98,11 +95,11 @@ type sealing struct {
 func (s *Sealer) Apply(ctx context.Context, c Change) (out Outcome, _ error) {
 	w := &sealing{Sealer: s, Change: c, source: Source{Tenant: c.Tenant, Cache: s.Cache}}
 	table, err := w.source.Table(ctx)
-	if err != nil {
+	if err := cmp.Or(c.Keeping.Damage, err); err != nil {
 		return out, err
 	}
 	all := c.Tags(table, c.AsOf)
-	if c.OnlyBinding {
+	if c.OnlyBinding && c.Outlived() {
 		all = slices.DeleteFunc(all, func(tag tags.Tag) bool { return !tag.Group && !tag.Binding(c.AsOf) })
 	}
 	w.sealed = slices.DeleteFunc(slices.Clone(all), func(tag tags.Tag) bool { return !tag.Sealed() })
@@ -128,7 +125,7 @@ func (s *Sealer) Apply(ctx context.Context, c Change) (out Outcome, _ error) {
 	c.Manifest.Tags = out.Tags
 	out.Tags.Stamp, out.Tags.NextEnd = c.Stamp(), c.NextEnd(w.sealed)
 	if slices.ContainsFunc(all, w.isPending) {
-		out.Tags.Stamp = 0 // which no tenant with a group's tag is asked for
+		out.Tags.Stamp = tags.Unfinished
 	}
 	return out, nil
 }

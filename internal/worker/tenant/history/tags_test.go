@@ -396,7 +396,7 @@ func TestATagThatTheClocksLeaveInDoubtWaitsForADeclaration(t *testing.T) {
 		}
 		_, err = storage.Update(t.Context(), s.storage, "books", func(n lease.Number, head lease.Head) (lease.Head, error) {
 			out, err := s.janitorOn(s.storage).Sealer.Apply(t.Context(), history.Change{
-				Tenant: source.Tenant, AsOf: time.Now(), Record: s.record.Load(), Lease: func() lease.Number { return n },
+				Permit: tags.Permit{Tenant: source.Tenant, AsOf: time.Now(), Record: s.record.Load()}, Lease: func() lease.Number { return n },
 				Order: history.Order{Do: history.Create, Name: "doubted", ID: 99, At: api.Point{AtTXID: new(uint64(1))}},
 			})
 			source.Manifest.Tags = out.Tags

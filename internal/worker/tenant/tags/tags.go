@@ -117,7 +117,7 @@ type Tenant struct {
 	OnlyTags  bool      // it has no history any more, and no content
 }
 
-// Of returns the live tenant with that head.
+// Of returns the live tenant with that head. Even after an error it is safe to go by, since it then keeps everything.
 func Of(name string, head lease.Head, record *cluster.Record) (t Tenant, err error) {
 	t = Tenant{Name: name, Head: head}
 	t.Settings, err = settings.Read(head.Settings)
@@ -125,6 +125,7 @@ func Of(name string, head lease.Head, record *cluster.Record) (t Tenant, err err
 	if err == nil {
 		t.Manifest, err = pagefile.ParseManifest(head.Manifest)
 	}
+	t.Keeping.Damage = err
 	return t, err
 }
 
@@ -132,6 +133,9 @@ func Of(name string, head lease.Head, record *cluster.Record) (t Tenant, err err
 func (t Tenant) covers(g cluster.GroupTag) bool {
 	return t.Manifest.Began() <= g.Time.UnixMicro() && (t.DeletedAt.IsZero() || g.Time.Before(t.DeletedAt))
 }
+
+// Unfinished is the stamp of a table that lacks some tag. No record asks for it, not even once all the group's tags have ended.
+const Unfinished = 2
 
 // Stamp sums up what the record asks of the tenant's table. A manifest has that of the last record whose asking is done.
 func (t Tenant) Stamp() uint64 {
@@ -166,6 +170,9 @@ func (t Tenant) DueAt() int64 {
 	if t.Behind() || t.Manifest.Encrypted() && t.Manifest.Tags.Plain() {
 		return lease.SweepNow
 	}
+	if t.Keeping.Unconfirmed { // its confirmation calls the janitor
+		return 0
+	}
 	return t.Manifest.Tags.NextEnd
 }
 
@@ -186,7 +193,8 @@ func (t Tenant) governing(id cluster.TagID) (cluster.GroupTag, bool) {
 // ended says whether a row is to go. While the record has a group's tag, it alone ends that, so no clock races with a longer keep.
 func (t Tenant) ended(tag Tag, passed time.Time) bool {
 	_, governed := t.governing(tag.ID)
-	return t.Keeping.Hold == nil && (t.Keeping.HasEnded(tag.ID) || !governed && !tag.Until.IsZero() && !tag.Until.After(passed))
+	expired := !governed && !tag.Until.IsZero() && !tag.Until.After(passed) && !t.Keeping.Frozen()
+	return t.Keeping.Hold == nil && (t.Keeping.HasEnded(tag.ID) || expired)
 }
 
 // Tags returns all that the tenant has at a time that has passed, the earliest first.
@@ -274,28 +282,4 @@ func Gone(why string, all []Tag) error {
 		why += ". Its tags are " + strings.Join(names, ", ")
 	}
 	return api.Errorf(api.OutOfRange, "%s", why)
-}
-
-// CheckHold refuses to destroy anything of a tenant that is under a legal hold.
-func CheckHold(k cluster.Keeping) error {
-	if h := k.Hold; h != nil {
-		return api.Errorf(api.Kept, "%[1]s has been under a legal hold since %[2]s (%[3]q), until the admin token runs `paddock tenant legal-hold %[1]s --lift`",
-			h.Tenant, h.Since.Format(time.RFC3339), h.Reason)
-	}
-	return nil
-}
-
-// CheckPurge refuses to erase tags that are still to be kept, unless each is named.
-func CheckPurge(all []Tag, named []string, passed time.Time) error {
-	var unnamed []string
-	for _, tag := range all {
-		if tag.Binding(passed) && !slices.Contains(named, tag.Name) {
-			unnamed = append(unnamed, tag.Name)
-		}
-	}
-	if len(unnamed) == 0 {
-		return nil
-	}
-	return api.Errorf(api.Kept, "a purge must name each tag that is still to be kept: to erase these too, add --tags %s",
-		strings.Join(slices.Compact(slices.Sorted(slices.Values(slices.Concat(named, unnamed)))), ","))
 }

@@ -1,0 +1,142 @@
+package e2e
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"paddock/api"
+	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
+)
+
+// copyStorage returns a function that puts the copy back, by the steps of the guide to recovering.
+func (s site) copyStorage() (goBack func()) {
+	stores := s.Role(api.RoleStore)
+	s.must(devcluster.StopInOrder(s.Nodes))
+	s.must(copyDirs(stores, "", ".old"))
+	s.must(s.Restart(s.t.Context()))
+	return func() {
+		s.must(devcluster.StopInOrder(s.Nodes))
+		s.must(copyDirs(stores, ".old", ""))
+		for _, n := range s.Role(api.RoleWorker) {
+			s.must(os.Remove(filepath.Join(n.Dir, "cluster", "mark")))
+		}
+		s.must(s.Restart(s.t.Context()))
+		s.terminal().Prints("", "accept-loss --all --yes")
+	}
+}
+
+func (s site) deletedNames() (names []string) {
+	for _, d := range bodyOf[api.DeletedList](s.admin("GET /v1/deleted", "")).Tenants {
+		names = append(names, d.Name)
+	}
+	return names
+}
+
+func TestAnOldCopyOfStorageUndoesNoOrderToKeep(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	cli := s.terminal()
+	cli.Prints("", "group create books")
+	for _, name := range []string{"held", "lifted", "free"} {
+		s.sql(s.create(name, ""), "CREATE TABLE t AS SELECT 7").gives("")
+		cli.Prints("", "tenant delete", name)
+	}
+	cli.Prints("", "tag create december --group books --keep 1d")
+	goBack := s.copyStorage()
+	cli.Prints("", "tenant legal-hold held --reason case")
+	cli.Prints("", "tenant legal-hold lifted --reason case")
+	cli.Prints("", "tenant legal-hold lifted --lift")
+	cli.Prints("", "retention 90d --group books")
+	cli.Prints("", "tag keep december 10y --group books")
+	cli.Prints("", "tag create january --group books --keep 10y")
+	kept := bodyOf[api.TagList](s.admin("GET /v1/groups/books/tags", "")).Tags[0].KeepUntil
+	goBack()
+
+	cli.Fails("legal hold", "tenant delete held --purge")
+	cli.Prints("2160h", "retention --group books")
+	if tags := bodyOf[api.TagList](s.admin("GET /v1/groups/books/tags", "")).Tags; len(tags) != 1 || !tags[0].KeepUntil.Equal(kept) {
+		t.Errorf("the group has %+v, and its tag was to be kept until %v", tags, kept)
+	}
+	s.awaitStatus(true, "january of books")
+	s.awaitStatus(true, "no history, tag, deleted tenant or snapshot expires")
+	cli.Prints("", "retention 1s --yes")
+	cli.Prints("Created", "tenant undelete free --as proof")
+
+	s.confirmMigrations()
+	s.soon("only the held tenant is kept", func() bool { return len(s.deletedNames()) == 1 })
+	cli.Prints("Created", "tenant undelete held")
+	s.awaitStatus(true, "All is well")
+}
+
+func TestAShredSparesAKeyThatOnlyTheBackupHasUnlessItIsToldNotTo(t *testing.T) {
+	s, place := startFileSite(t), t.TempDir()
+	master, _ := s.masterFile()
+	s.backUp(place, "--keys", t.TempDir())
+	s.cli.Prints("", "group encrypt default --kms", master)
+	goBack := s.copyStorage()
+	for _, name := range []string{"early", "late"} {
+		s.sql(s.create(name, ""), "CREATE TABLE t AS SELECT 7").gives("")
+		s.cli.Prints("", "tag create closed --keep 10y --tenant", name)
+	}
+	first := s.backUp(place)
+	goBack()
+	export := func(name string) []string {
+		return []string{place, name + "@closed", filepath.Join(t.TempDir(), "copy.db"), "--snapshot", first}
+	}
+
+	s.create("early", "")
+	s.cli.Prints("Keys destroyed: 1", "tenant shred early") // before the cluster has heard of the lost key
+	s.cli.Fails("", "backup run", place)
+	s.cli.Prints("Wrote", "backup export", export("early")...)
+
+	s.create("late", "")
+	s.cli.Fails("KEPT.*--left-behind", "tenant shred late")
+	s.cli.Prints("", "tenant shred late --left-behind")
+	s.backUp(place)
+	s.cli.Fails("was shredded", "backup export", export("late")...)
+	s.cli.Prints("Wrote", "backup export", export("early")...)
+}
+
+func TestAHeldTenantWhoseKeyIsGoneHoldsUpNoOtherTag(t *testing.T) {
+	s := startFileSite(t)
+	master, destroy := s.masterFile()
+	s.sql(s.create("acme", ""), "CREATE TABLE t AS SELECT 7").gives("")
+	s.cli.Prints("", "tenant key set acme", master)
+	s.cli.Prints("", "tag create sealed --group default")
+	s.awaitSealed("acme", "sealed")
+	s.cli.Prints("", "tenant sleep acme")
+	s.must(devcluster.StopInOrder(s.Nodes))
+	destroy()
+	s.must(s.Restart(t.Context()))
+	s.cli.Prints("", "tenant legal-hold acme --reason case")
+	s.cli.Prints("", "group create other")
+	s.cli.Prints("", "tag create mistake --group other")
+	s.cli.Prints("", "tag create pending --group default")
+
+	s.cli.Prints("Deleted", "tag delete mistake --group other")
+	s.cli.Prints("Deleted", "tag delete sealed --group default")
+	s.cli.Fails("acme is under a legal hold", "tag delete pending --group default")
+}
+
+func TestATenantThatWasUndeletedKeepsItsTags(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s, cli := startBooks(t)
+	for _, name := range []string{"back", "gone"} {
+		s.book(name, "7")
+		cli.Prints("Tagged", "tag create audit --tenant", name)
+		cli.Prints("", "tenant delete", name)
+	}
+	cli.Prints("Created", "tenant undelete back")
+	cli.Prints("", "retention 1s --yes")
+	s.soon("the other is gone", func() bool { return len(s.deletedNames()) == 1 })
+	s.awaitOnlyTags("back", "audit")
+	s.sqlAt(s.AdminToken, "back@audit", sumOfLines).gives("7")
+	cli.Prints("Deleted", "tag delete audit --tenant back")
+	s.soon("both are gone", func() bool { return len(s.deletedNames()) == 0 })
+	s.admin("GET /v1/tenants/back", "").is(http.StatusOK)
+}
