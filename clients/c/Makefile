@@ -1,4 +1,4 @@
-# Builds $(OUT)/libsqlite3.so.0. On Debian it needs make, gcc, libsqlite3-dev, libcurl4-openssl-dev and libyajl-dev.
+# Builds $(OUT)/libsqlite3.so.0. On Debian it needs make, gcc, libsqlite3-dev, libcurl4-openssl-dev, libssl-dev and libyajl-dev.
 OUT ?= build
 CFLAGS ?= -O2 -D_FORTIFY_SOURCE=2 -fstack-protector-strong
 OBJCOPY ?= $(shell $(CC) -print-prog-name=objcopy)
@@ -6,7 +6,7 @@ SQLITE ?= $(shell $(CC) -print-file-name=libsqlite3.a)
 
 language = -std=gnu11 -D_GNU_SOURCE -DSQLITE_ENABLE_SESSION -DSQLITE_ENABLE_PREUPDATE_HOOK
 warnings = -Wall -Wextra -Wshadow -Wconversion -Wstrict-prototypes -Wmissing-prototypes
-libraries = -lcurl -lyajl -lm -pthread
+libraries = -lcurl -lcrypto -lyajl -lm -pthread
 sources = $(wildcard src/*.c)
 objects = $(sources:src/%.c=$(OUT)/%.o)
 checked = $(sources) $(wildcard test/testdata/*.c)

@@ -119,7 +119,7 @@ struct parser {
 
     struct line line;
     long long step; // the one that has begun and not ended, or -1
-    long long item; // the step of the next item in a pipeline's list. Its BEGIN is -1
+    long long item; // the step of the next item in a pipeline's list. Preludes are below 0
 
     char value_type[16];
     enum place value_form; // VALUE_VALUE, VALUE_BASE64, or IGNORED if it has had neither
@@ -269,7 +269,12 @@ static bool begin_step(struct parser *p, long long step) {
 }
 
 static bool keep_columns(struct parser *p) {
-    return p->step != STEP_STATEMENT || (!p->answer->finished && take_columns(p->answer, &p->line));
+    struct line *l = &p->line;
+    if (p->step == STEP_STATEMENT) return !p->answer->finished && take_columns(p->answer, l);
+    columns_free(l->columns, l->column_count);
+    l->columns = NULL;
+    l->column_count = 0;
+    return true;
 }
 
 static bool end_step(struct parser *p) {
@@ -281,7 +286,7 @@ static bool end_step(struct parser *p) {
     return finish(p->answer);
 }
 
-// The failure of a BEGIN counts as that of its statement.
+// The failure of a prelude counts as that of its statement.
 static bool fail_step(struct parser *p, long long step) {
     p->step = -1;
     if (step <= STEP_STATEMENT) return finish(p->answer) && take_error(&p->answer->error, &p->line);
@@ -338,9 +343,13 @@ static int on_open(void *context) {
     p->line.has_result |= place == RESPONSE || (place == ERROR && p->open[p->depth - 2] == RESULT);
     if (place == STEP_RESULTS || place == STEP_ERRORS) {
         p->line.has_steps = true;
-        p->item = p->answer->begins ? -1 : 0;
+        p->item = -p->answer->preludes;
     }
-    if (place == STEP_RESULT) return begin_step(p, p->item++);
+    if (place == STEP_RESULT) {
+        bool counts = p->answer->counts_first && p->item == -p->answer->preludes;
+        long long step = p->item++;
+        return begin_step(p, counts ? STEP_TOTAL_BEFORE : step);
+    }
     return place != COLUMN || add_column(p);
 }
 

@@ -34,7 +34,8 @@ struct cell {
 
 // Zeroed, an answer is ready for its first bytes.
 struct answer {
-    bool begins; // as its request does
+    int preludes; // as its request has
+    bool counts_first;
 
     bool has_baton; // which may be NULL, if the stream has ended
     char *baton;
@@ -50,6 +51,7 @@ struct answer {
     struct spool rows;
     long long row_count; // of the whole ones that have come
     struct counter counters[STEP_COUNT];
+    long long total_added; // by its statement. The connection works that out
 
     struct failure late; // what has ended a cursor after its first rows, or nothing
 

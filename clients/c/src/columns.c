@@ -27,14 +27,10 @@ VALUE(sqlite3_value *, value)
 
 int sqlite3_data_count(sqlite3_stmt *handle) { return REAL(data_count)(row_of(handle)); }
 
-// Before a statement's first step, it takes a round trip to learn its columns.
 static sqlite3_stmt *columns_of(sqlite3_stmt *handle) {
     struct statement *s = statement_of(handle);
     if (!s) return handle;
-    connection_lock(s->connection);
-    if (!s->has_columns && !s->failure.code && !s->running && s->may_give_rows)
-        statement_describe(s);
-    connection_unlock(s->connection);
+    statement_need_columns(s);
     return s->row;
 }
 
@@ -93,6 +89,7 @@ int sqlite3_stmt_readonly(sqlite3_stmt *handle) {
     struct statement *s = statement_of(handle);
     if (!s) return REAL(stmt_readonly)(handle);
     if (s->kind == SQL_QUERY || s->kind == SQL_CHANGE) return s->kind == SQL_QUERY;
+    if (s->described) return s->read_only;
     connection_lock(s->connection);
     statement_describe(s);
     connection_unlock(s->connection);

@@ -62,12 +62,44 @@ int connection_refuse(struct connection *c, const char *function) {
     return rc;
 }
 
+int connection_refuse_twice(struct connection *c, const char *function) {
+    connection_lock(c);
+    c->refused = function;
+    int rc = connection_refuse(c, function);
+    connection_unlock(c);
+    return rc;
+}
+
 void connection_trace(struct connection *c, unsigned event, void *subject, void *detail) {
     if (c->trace_events & event) c->trace(event, c->trace_context, subject, detail);
 }
 
+// A program may define a collation only once SQLite says that it needs it.
+static void ask_for_collations(struct connection *c, struct scanner s) {
+    for (struct token last = {0}, t = sql_next(&s); t.size; last = t, t = sql_next(&s)) {
+        if (!token_is(last, "collate")) continue;
+        sqlite3_stmt *stmt = NULL;
+        char *sql = sqlite3_mprintf("SELECT ? < ? COLLATE %.*s", (int)t.size, t.text);
+        if (sql) connection_compile(c, sql, &stmt);
+        REAL(finalize)(stmt);
+        sqlite3_free(sql);
+    }
+}
+
+// The server takes these for PRAGMAs that it doesn't know, and so ignores them.
+static int check_pragma(struct pragma p, struct failure *f) {
+    bool on = token_is_on(p.value);
+    bool changes_results = on ? token_names(p.name, "count_changes") ||
+                                    token_names(p.name, "full_column_names") ||
+                                    token_names(p.name, "empty_result_callbacks")
+                              : p.value.size && token_names(p.name, "short_column_names");
+    if (!changes_results) return SQLITE_OK;
+    return fail(f, SQLITE_ERROR, "paddock: PRAGMA %.*s doesn't work on a tenant", (int)p.name.size,
+                p.name.text);
+}
+
 // The server may have a function of the same name as the program's, which computes something else.
-static int check(const struct connection *c, const char *sql, struct failure *f) {
+static int check(struct connection *c, const char *sql, struct failure *f) {
     for (int i = 0; i < OBSTACLE_COUNT; i++) {
         if (!c->obstacles[i]) continue;
         return fail(f, SQLITE_ERROR,
@@ -75,6 +107,8 @@ static int check(const struct connection *c, const char *sql, struct failure *f)
                     c->obstacles[i]);
     }
     struct scanner s = {sql, strlen(sql)};
+    if (check_pragma(sql_pragma(s), f)) return f->code;
+    if (strcasestr(sql, "collate")) ask_for_collations(c, s);
     for (const struct definition *d = c->definitions; d; d = d->next) {
         if (!strcasestr(sql, d->name)) continue;
         if (d->collation ? !sql_collates(s, d->name) : !sql_calls(s, d->name, d->arguments))
@@ -95,26 +129,65 @@ static int make_query_only(struct connection *c, struct failure *f) {
     return f->code;
 }
 
+static void publish_state(struct connection *c) {
+    const struct transaction *t = &c->session.transaction;
+    c->in_transaction = session_in_transaction(&c->session);
+    c->txn_state = t->wrote                   ? SQLITE_TXN_WRITE
+                   : t->phase > PHASE_PENDING ? SQLITE_TXN_READ
+                                              : SQLITE_TXN_NONE;
+}
+
+// JDBC takes the total's rise for a statement's count, so that must be the statement's own.
+static void read_counters(struct connection *c, const struct request *r, struct answer *a) {
+    struct counter before = r->counts_first ? a->counters[STEP_TOTAL_BEFORE] : c->servers_total;
+    struct counter after = c->servers_total = a->counters[STEP_TOTAL_CHANGES];
+    a->total_added =
+        before.known && after.known ? after.value - before.value : a->counters[STEP_CHANGES].value;
+    if (a->counters[STEP_ROWID].known) c->counters[STEP_ROWID] = a->counters[STEP_ROWID].value;
+}
+
+void connection_count(struct connection *c, const struct answer *a) {
+    struct counter changes = a->counters[STEP_CHANGES];
+    if (changes.known) c->counters[STEP_CHANGES] = changes.value;
+    c->counters[STEP_TOTAL_CHANGES] += a->total_added;
+}
+
+static int report_refusal(struct connection *c, struct failure *f) {
+    fail(f, SQLITE_ERROR,
+         "paddock: the statement hasn't run, since it follows %s, which doesn't work on a tenant",
+         c->refused);
+    c->refused = NULL;
+    return f->code;
+}
+
 int connection_send(struct connection *c, const struct request *r, struct answer *a,
                     struct failure *f) {
     if (!c->running) c->interrupted = false;
+    struct scanner sql = {r->sql, strlen(r->sql)};
+    bool runs = r->type == REQUEST_RUN, changes = runs && r->kind == SQL_CHANGE;
+    if (runs && c->refused && !sql_control(sql).verb) return report_refusal(c, f);
     if (check(c, r->sql, f)) return f->code;
     if (c->name.read_only && !c->query_only && make_query_only(c, f)) return f->code;
     struct request sent = *r;
-    sent.after_write = c->wrote;
+    sent.counts_first = changes && !c->servers_total.known;
     char *marked = NULL;
     if (name_is_djangos(&c->name) && strcasestr(r->sql, "regexp")) {
-        sent.sql = marked = sql_mark_patterns((struct scanner){r->sql, strlen(r->sql)});
+        sent.sql = marked = sql_mark_patterns(sql);
         if (!marked) return fail(f, SQLITE_NOMEM, "out of memory");
     }
     session_send(&c->session, &sent, a, f);
     sqlite3_free(marked);
-    for (int i = 0; r->kind == SQL_CHANGE && i < STEP_COUNT; i++) {
-        if (a->counters[i].known) c->counters[i] = a->counters[i].value;
+    if (changes) {
+        read_counters(c, &sent, a);
+    } else if (runs && (r->kind != SQL_QUERY || c->session.transaction.wrote)) {
+        c->servers_total.known = false;
     }
-    bool writes = r->type == REQUEST_RUN && (r->kind == SQL_CHANGE || r->kind == SQL_DEFINE);
-    if (writes && r->kind == SQL_DEFINE) descriptions_clear(&c->descriptions);
-    c->wrote = (c->wrote || writes) && session_in_transaction(&c->session);
+    if (runs && r->kind == SQL_DEFINE && !sql_control(sql).verb)
+        descriptions_clear(&c->descriptions);
+    struct pragma p = sql_pragma(sql);
+    if (runs && !f->code && p.value.size && token_names(p.name, "busy_timeout"))
+        sqlite3_busy_timeout(c->shadow, token_number(p.value));
+    publish_state(c);
     return f->code;
 }
 

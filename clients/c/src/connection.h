@@ -48,12 +48,18 @@ struct connection {
     bool trusted; // this library is compiling SQL on the shadow
     const struct failure *raising;
 
-    long long counters[STEP_COUNT];
-    bool wrote;      // the open transaction has
-    bool query_only; // the PRAGMA that a read-only connection needs has been sent
+    // As in SQLite, these are read without the mutex.
+    atomic_llong counters[STEP_COUNT];
+    atomic_int txn_state;
+    atomic_bool in_transaction;
+
+    struct counter
+        servers_total; // its total_changes(), which other statements than changes move too
+    bool query_only;   // the PRAGMA that a read-only connection needs has been sent
     atomic_bool interrupted;
 
     const char *obstacles[OBSTACLE_COUNT]; // the name of the function that has set each
+    const char *refused; // a function whose refusal programs miss, so that the next statement fails
     struct definition *definitions;
 
     int (*progress)(void *);
@@ -81,6 +87,9 @@ int connection_raise(struct connection *c, const struct failure *f);
 int connection_send(struct connection *c, const struct request *r, struct answer *a,
                     struct failure *f);
 
+// Follows the end of a change, which is when SQLite counts its rows.
+void connection_count(struct connection *c, const struct answer *a);
+
 void connection_trace(struct connection *c, unsigned event, void *subject, void *detail);
 
 // Unlocks, and frees the connection if it is closing and has no statement left.
@@ -88,3 +97,6 @@ void connection_release(struct connection *c);
 
 // Takes the mutex, and raises the error for an entry point that a tenant can't serve.
 int connection_refuse(struct connection *c, const char *function);
+
+// The same, where programs take the error for an answer or ignore it. The next statement fails too.
+int connection_refuse_twice(struct connection *c, const char *function);

@@ -38,7 +38,7 @@ int sqlite3_exec(sqlite3 *db, const char *sql, row_function *callback, void *con
     int rc = connection_raise(c, &(struct failure){0});
     while (!rc && sql && *sql) {
         sqlite3_stmt *stmt = NULL;
-        rc = statement_prepare(c, sql, -1, false, &stmt, &sql);
+        rc = statement_prepare(c, sql, -1, true, &stmt, &sql);
         if (stmt) rc = run(c, stmt, callback, context);
     }
     if (message) *message = rc ? sqlite3_mprintf("%s", sqlite3_errmsg(db)) : NULL;

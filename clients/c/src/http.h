@@ -29,7 +29,7 @@ struct post {
     size_t size;
     char key[33];
     long long stamp_ms;
-    bool begins;  // for its answer
+    const struct request *request;
     bool streams; // its first rows are wanted before its last
 };
 

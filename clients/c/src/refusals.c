@@ -40,7 +40,8 @@ REFUSED(sqlite3_prepare16_v2, *stmt = NULL,
 REFUSED(sqlite3_prepare16_v3, *stmt = NULL,
     (sqlite3 *db, const void *sql, int size, unsigned flags, sqlite3_stmt **stmt, const void **tail),
     (db, sql, size, flags, stmt, tail))
-REFUSED(sqlite3_table_column_metadata, ,
+// The sqlite3 program takes this error for "no such table", and then binds its parameters as NULL.
+REFUSED(sqlite3_table_column_metadata, connection_refuse_twice(c, __func__),
     (sqlite3 *db, const char *schema, const char *table, const char *column, const char **type, const char **collation,
         int *not_null, int *key, int *autoincrement),
     (db, schema, table, column, type, collation, not_null, key, autoincrement))
@@ -79,22 +80,31 @@ unsigned char *sqlite3_serialize(sqlite3 *db, const char *schema, sqlite3_int64 
     return NULL;
 }
 
-// Programs look for the error on the destination, even if that is local. There it takes a failing
-// statement to leave a message.
+// On a local database, it takes a failing statement to leave a message.
+static void refuse_backup(sqlite3 *db) {
+    static const char sql[] =
+        "SELECT * FROM [sqlite3_backup_init doesn't work on a tenant: use paddock tenant export]";
+    struct connection *c = connection_of(db);
+    if (c) {
+        connection_refuse(c, "sqlite3_backup_init");
+    } else {
+        REAL(exec)(db, sql, NULL, NULL, NULL);
+    }
+}
+
+// Drivers differ in which of the two connections they ask for the error.
 sqlite3_backup *sqlite3_backup_init(sqlite3 *to, const char *to_schema, sqlite3 *from,
                                     const char *from_schema) {
-    struct connection *c = connection_of(to);
-    if (c) {
-        connection_refuse(c, __func__);
-    } else if (connection_of(from)) {
-        REAL(exec)
-        (to,
-         "SELECT * FROM [sqlite3_backup_init doesn't work on a tenant: use paddock tenant export]",
-         NULL, NULL, NULL);
-    } else {
+    if (!connection_of(to) && !connection_of(from))
         return REAL(backup_init)(to, to_schema, from, from_schema);
-    }
+    refuse_backup(from);
+    refuse_backup(to);
     return NULL;
+}
+
+static bool changes_writes(int op) {
+    return op == SQLITE_DBCONFIG_ENABLE_FKEY || op == SQLITE_DBCONFIG_ENABLE_TRIGGER ||
+           op == SQLITE_DBCONFIG_RESET_DATABASE;
 }
 
 // Each option takes a name, or a buffer and two sizes, or a switch and a place for its state.
@@ -109,7 +119,8 @@ int sqlite3_db_config(sqlite3 *db, int op, ...) {
         rc = REAL(db_config)(db, op, buffer, size, va_arg(args, int));
     } else if (c && op != SQLITE_DBCONFIG_ENABLE_LOAD_EXTENSION &&
                op != SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE) {
-        rc = connection_refuse(c, __func__);
+        rc = changes_writes(op) ? connection_refuse_twice(c, __func__)
+                                : connection_refuse(c, __func__);
     } else if (op == SQLITE_DBCONFIG_MAINDBNAME) {
         rc = REAL(db_config)(db, op, va_arg(args, const char *));
     } else {

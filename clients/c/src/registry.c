@@ -1,46 +1,53 @@
 #include "registry.h"
 
-#include <pthread.h>
-#include <search.h>
 #include <stdatomic.h>
 #include <stdint.h>
+#include <stdlib.h>
 
-static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
-static void *tree;
-static atomic_long count; // with no tenant open, a program takes no lock
+enum { BUCKET_BITS = 13 };
 
-static void lock(void) { pthread_mutex_lock(&mutex); }
-static void unlock(void) { pthread_mutex_unlock(&mutex); }
+// Slots are used again but never freed, so a chain can be read while other threads change it.
+struct slot {
+    _Atomic(const void *) handle; // set after the entry, and cleared before it
+    _Atomic(struct registered *) entry;
+    struct slot *next;
+};
 
-__attribute__((constructor)) static void lock_during_forks(void) {
-    pthread_atfork(lock, unlock, unlock);
+static _Atomic(struct slot *) buckets[1 << BUCKET_BITS];
+
+static _Atomic(struct slot *) *bucket_of(const void *handle) {
+    return &buckets[(uint64_t)(uintptr_t)handle * 0x9e3779b97f4a7c15U >> (64 - BUCKET_BITS)];
 }
 
-static int compare(const void *a, const void *b) {
-    uintptr_t x = (uintptr_t)((const struct registered *)a)->handle;
-    uintptr_t y = (uintptr_t)((const struct registered *)b)->handle;
-    return (x > y) - (x < y);
+static struct slot *slot_of(const void *handle) {
+    struct slot *s = handle ? *bucket_of(handle) : NULL;
+    while (s && s->handle != handle) s = s->next;
+    return s;
 }
 
 bool registry_add(struct registered *e) {
-    lock();
-    bool added = tsearch(e, &tree, compare) != NULL;
-    count += added;
-    unlock();
-    return added;
+    _Atomic(struct slot *) *bucket = bucket_of(e->handle);
+    for (struct slot *s = *bucket; s; s = s->next) {
+        struct registered *none = NULL;
+        if (!atomic_compare_exchange_strong(&s->entry, &none, e)) continue;
+        s->handle = e->handle;
+        return true;
+    }
+    struct slot *s = malloc(sizeof *s);
+    if (!s) return false;
+    *s = (struct slot){e->handle, e, *bucket};
+    while (!atomic_compare_exchange_weak(bucket, &s->next, s)) continue;
+    return true;
 }
 
 void registry_remove(struct registered *e) {
-    lock();
-    count -= tdelete(e, &tree, compare) != NULL;
-    unlock();
+    struct slot *s = slot_of(e->handle);
+    if (!s) return;
+    s->handle = NULL;
+    s->entry = NULL;
 }
 
 void *registry_find(const void *handle) {
-    if (!count || !handle) return NULL;
-    lock();
-    void **node = tfind(&(struct registered){handle}, &tree, compare);
-    void *found = node ? *node : NULL;
-    unlock();
-    return found;
+    struct slot *s = slot_of(handle);
+    return s ? s->entry : NULL;
 }

@@ -1,4 +1,5 @@
-// The registry tells a tenant's handles from those of local databases.
+// The registry tells a tenant's handles from those of local databases. It takes no lock, since
+// a signal's handler may call sqlite3_interrupt.
 #pragma once
 
 #include <stdbool.h>

@@ -90,11 +90,24 @@ static void plain_step(yajl_gen g, const char *sql, const char *outcome, int of_
     yajl_gen_map_close(g);
 }
 
+int request_preludes(const struct request *r) {
+    return r->counts_first + r->defers_keys + (r->begin != NULL);
+}
+
+// Each step up to the statement runs only if the one before it has succeeded.
+static void prelude(yajl_gen g, const char *sql, int *steps) {
+    plain_step(g, sql, *steps ? "ok" : NULL, *steps - 1);
+    ++*steps;
+}
+
 static bool batch(yajl_gen g, const struct request *r) {
     object(g, "batch");
     array(g, "steps");
-    if (r->begins) plain_step(g, "BEGIN", NULL, 0);
-    open_step(g, r->sql, r->begins ? "ok" : NULL, 0);
+    int preludes = 0;
+    if (r->counts_first) prelude(g, "SELECT total_changes()", &preludes);
+    if (r->defers_keys) prelude(g, "PRAGMA defer_foreign_keys=ON", &preludes);
+    if (r->begin) prelude(g, r->begin, &preludes);
+    open_step(g, r->sql, preludes ? "ok" : NULL, preludes - 1);
     array(g, "args");
     for (int i = 0; i < r->argument_count; i++) {
         if (!argument(g, r->arguments[i])) return false;
@@ -104,8 +117,8 @@ static bool batch(yajl_gen g, const struct request *r) {
     yajl_gen_map_close(g);
     if (r->kind == SQL_CHANGE) {
         plain_step(g, "SELECT total_changes()", NULL, 0);
-        plain_step(g, "SELECT changes()", "error", r->begins);
-        plain_step(g, "SELECT last_insert_rowid()", "error", r->begins);
+        plain_step(g, "SELECT changes()", "error", preludes);
+        plain_step(g, "SELECT last_insert_rowid()", "error", preludes);
     }
     yajl_gen_array_close(g);
     yajl_gen_map_close(g);

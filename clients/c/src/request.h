@@ -16,19 +16,26 @@ struct request {
     enum sql_kind kind;
     sqlite3_value **arguments; // one that is NULL stands for SQL's NULL
     int argument_count;
-    bool after_write; // in its transaction, where no cursor streams
-    bool begins;      // a run has a plain BEGIN before its statement
+    bool is_scripted; // it comes from sqlite3_exec
+
+    // The preludes, which a run may have before its statement, in this order.
+    bool counts_first; // for STEP_TOTAL_BEFORE
+    bool defers_keys;
+    const char *begin;
 };
 
-// The steps of a batch, not counting its BEGIN. Those after a change fetch the counters that SQLite
-// keeps.
+// The steps of a batch, not counting its preludes. Those after a change fetch the counters that
+// SQLite keeps.
 enum step {
     STEP_STATEMENT,
     STEP_TOTAL_CHANGES,
     STEP_CHANGES, // this and the next only if the statement failed, and so has reported neither
     STEP_ROWID,
+    STEP_TOTAL_BEFORE, // the first prelude
     STEP_COUNT,
 };
+
+int request_preludes(const struct request *r);
 
 // Returns NULL if it has no memory. Free the result with yajl_gen_free.
 yajl_gen request_encode(const struct request *r, const char *baton);

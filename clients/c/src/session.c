@@ -11,7 +11,7 @@ enum {
     PATIENCE_MS = 15000, // from the first failure. A failover takes up to 10 s
     FIRST_PAUSE_MS = 10,
     LONGEST_PAUSE_MS = 500,
-    CLOSE_TIMEOUT_S = 2,
+    HASTY_TIMEOUT_S = 2, // for a request whose answer isn't needed
     // A server gives up a cursor that isn't read. So a slow program takes its rows ahead of need.
     READ_AHEAD_EVERY_MS = 1000,
     READS_AHEAD = 256,
@@ -33,9 +33,16 @@ static bool is_marked(const char *baton, const char *marks) {
 static bool is_inside(const char *baton) { return is_marked(baton, "+!"); }
 static bool is_held(const char *baton) { return is_marked(baton, "+!~*?."); }
 
+static bool is_open(const char *baton) { return is_marked(baton, "+"); }
+static bool has_turn(const char *baton) { return is_open(baton) && baton[1] != '.'; }
+
+static const char unknown[] = "OUTCOME_UNKNOWN: the statement may or may not have been applied";
+
 static void end(struct session *s, const char *because) {
     fail(&s->ended, SQLITE_IOERR, "paddock: this connection has ended, because %s. Open a new one",
          because);
+    if (s->transaction.phase)
+        transaction_lose(&s->transaction, s->ended.code, "%s", s->ended.message);
 }
 
 // A stream that the writer doesn't hold is all in its baton, so a child may go on with a copy.
@@ -61,7 +68,7 @@ void session_start(struct session *s, const struct name *name, bool (*cancelled)
 }
 
 bool session_in_transaction(const struct session *s) {
-    return s->ended.code || s->begun || is_inside(s->baton);
+    return s->ended.code || s->transaction.phase != PHASE_OUTSIDE;
 }
 
 static bool has_code(const struct server_error *e, const char *code) {
@@ -77,8 +84,8 @@ static int report(struct failure *f, const struct server_error *e) {
 struct verdict {
     bool answered; // the session goes on with the answer's baton
     bool arriving; // though that answer isn't whole yet
-    bool doubtful; // otherwise, whether the request may have been applied
-    bool retry;
+    bool doubtful; // a send that had no such answer may have been applied
+    bool retry;    // the failure may pass
 };
 
 static struct verdict judge_refusal(const struct delivery *d, const struct answer *a,
@@ -86,9 +93,10 @@ static struct verdict judge_refusal(const struct delivery *d, const struct answe
     const struct server_error *e = &a->refusal;
     bool unapplied = has_code(e, "UNAVAILABLE") || has_code(e, "OVERLOADED");
     fail(f, result_code(e->code), "paddock: %s: %s", e->code, e->message);
+    bool stamped_wrongly = has_code(e, "KEY_EXPIRED"); // only an earlier send can have run
     // A cursor that fails after its start has run, at least in part.
     return (struct verdict){
-        .doubtful = d->status == 200 || (d->status >= 500 && !unapplied),
+        .doubtful = d->status == 200 || (d->status >= 500 && !unapplied && !stamped_wrongly),
         .retry = unapplied || has_code(e, "OUTCOME_UNKNOWN"),
     };
 }
@@ -135,21 +143,22 @@ static struct verdict judge(const struct session *s, const struct delivery *d, s
     return v;
 }
 
-static struct verdict send_until_known(struct session *s, const struct post *p, struct answer *a,
-                                       struct failure *f) {
+static struct verdict send_until_known(struct session *s, const struct post *p, int patience_ms,
+                                       struct answer *a, struct failure *f) {
     bool doubtful = false;
     long long deadline = 0;
+    long timeout_s = patience_ms ? s->http.name->timeout_s : HASTY_TIMEOUT_S;
     for (int pause = FIRST_PAUSE_MS;; pause = MIN(2 * pause, LONGEST_PAUSE_MS)) {
-        a->begins = p->begins;
-        struct delivery d = http_post(&s->http, p, s->http.name->timeout_s, a);
+        a->preludes = request_preludes(p->request);
+        a->counts_first = p->request->counts_first;
+        struct delivery d = http_post(&s->http, p, timeout_s, a);
         struct verdict v = judge(s, &d, a, f);
+        v.doubtful = doubtful |= v.doubtful;
         if (v.answered) return v;
         answer_free(a);
-        doubtful |= v.doubtful;
-        if (!deadline) deadline = now_ms(CLOCK_MONOTONIC) + PATIENCE_MS;
-        if (!v.retry || now_ms(CLOCK_MONOTONIC) >= deadline || s->http.cancelled(s->http.context)) {
-            return (struct verdict){.doubtful = doubtful};
-        }
+        if (!deadline) deadline = now_ms(CLOCK_MONOTONIC) + patience_ms;
+        if (!v.retry || now_ms(CLOCK_MONOTONIC) >= deadline || s->http.cancelled(s->http.context))
+            return v;
         sqlite3_sleep(pause);
     }
 }
@@ -160,55 +169,59 @@ static yajl_gen make_post(const struct session *s, const struct request *r, stru
     if (getentropy(key, sizeof key) != 0) return NULL;
     sqlite3_snprintf(sizeof p->key, p->key, "%016llx%016llx", key[0], key[1]);
     p->path = r->type == REQUEST_CURSOR ? "v3/cursor" : "v2/pipeline";
-    p->begins = r->begins;
-    p->streams = r->type == REQUEST_CURSOR;
+    p->request = r;
+    p->streams = r->type == REQUEST_CURSOR && s->http.name->streams;
     p->stamp_ms = now_ms(CLOCK_REALTIME);
     yajl_gen body = request_encode(r, s->baton);
     if (body) yajl_gen_get_buf(body, &p->body, &p->size);
     return body;
 }
 
-// The cause goes only to the log: Laravel runs a statement again if its error has words such as
-// "reset by peer".
-static int end_in_doubt(struct session *s, struct failure *f) {
-    sqlite3_log(f->code, "%s", f->message);
-    end(s, "the outcome of an earlier statement is unknown");
-    return fail(f, SQLITE_IOERR, "OUTCOME_UNKNOWN: the statement may or may not have been applied");
-}
+static struct verdict exchange(struct session *s, const struct request *r, int patience_ms,
+                               struct answer *a, struct failure *f) {
+    struct post p;
+    yajl_gen body = make_post(s, r, &p);
+    if (!body) {
+        fail(f, SQLITE_NOMEM, "out of memory");
+        return (struct verdict){0};
+    }
+    struct verdict v = send_until_known(s, &p, patience_ms, a, f);
+    yajl_gen_free(body);
+    s->arriving = v.arriving ? a : NULL;
+    s->received_ms = now_ms(CLOCK_MONOTONIC_COARSE);
+    if (!v.answered) return v;
 
-static int accept_answer(struct session *s, struct answer *a, struct failure *f) {
     failure_clear(f);
     free(s->baton);
     s->baton = a->baton;
     a->baton = NULL;
     if (a->error.message) report(f, &a->error);
-    if (has_code(&a->error, "OUTCOME_UNKNOWN")) return end_in_doubt(s, f);
-    if (!s->baton) end(s, "the server has lost its session");
-    return f->code;
+    // Whoever refuses a request in the writer's place can't speak for an earlier send.
+    bool refused = a->error.message && strstr(a->error.message, " was refused with ");
+    v.doubtful = has_code(&a->error, "OUTCOME_UNKNOWN") || (v.doubtful && refused);
+    return v;
 }
 
-static int exchange(struct session *s, const struct request *r, struct answer *a,
-                    struct failure *f) {
-    struct post p;
-    yajl_gen body = make_post(s, r, &p);
-    if (!body) return fail(f, SQLITE_NOMEM, "out of memory");
-    struct verdict v = send_until_known(s, &p, a, f);
-    yajl_gen_free(body);
-    s->arriving = v.arriving ? a : NULL;
-    s->received_ms = now_ms(CLOCK_MONOTONIC_COARSE);
-    if (v.answered) return accept_answer(s, a, f);
-
-    bool only_reads = r->type == REQUEST_DESCRIBE || r->kind == SQL_QUERY;
-    // A write can't commit the transaction that it is in, so whichever send ran, it is undone.
-    bool undone = r->begins || (f->code == SQLITE_ABORT_ROLLBACK && is_inside(s->baton) &&
-                                (r->kind == SQL_CHANGE || r->kind == SQL_DEFINE));
-    if (v.doubtful && !only_reads && !undone) return end_in_doubt(s, f);
-    if (is_inside(s->baton) || (r->begins && v.doubtful)) {
-        end(s, "a request of its transaction failed, and so that will never commit");
-        if (f->code == SQLITE_BUSY) f->code = SQLITE_ABORT_ROLLBACK;
+// Ends, at the server, a transaction that the program has left. Nothing else is sent until it has.
+static struct verdict catch_up(struct session *s, int patience_ms, struct failure *f) {
+    if (s->transaction.phase > PHASE_PENDING || !is_inside(s->baton))
+        return (struct verdict){.answered = true};
+    struct request r = {.type = REQUEST_RUN, .sql = "ROLLBACK", .kind = SQL_OTHER};
+    struct answer a = {0};
+    struct verdict v = exchange(s, &r, patience_ms, &a, f);
+    answer_free(&a);
+    if (!s->baton) {
+        end(s, "the server has lost its session");
+        fail(f, s->ended.code, "%s", s->ended.message);
+    } else if (!is_inside(s->baton)) {
+        failure_clear(f);
+    } else if (!f->code) {
+        fail(f, SQLITE_IOERR, "paddock: the server hasn't rolled back the last transaction");
     }
-    return f->code;
+    return (struct verdict){.answered = !f->code, .retry = v.retry};
 }
+
+static bool is_busy(int code) { return (code & 0xff) == SQLITE_BUSY; }
 
 // A cursor only reads, and its baton stays good however it ends. Rows that have been handed over
 // can't be taken back, so it is never sent again.
@@ -226,6 +239,8 @@ static void receive(struct session *s, bool wait) {
         fail(&a->late, cause.code, "%s (the result is cut short after %lld rows)", cause.message,
              a->row_count);
     }
+    // After SQLITE_BUSY a program steps again, which would give it the first rows twice.
+    if (is_busy(a->late.code)) a->late.code = SQLITE_IOERR;
     failure_clear(&cause);
 }
 
@@ -249,39 +264,157 @@ void session_drop(struct session *s, struct answer *a) {
     answer_free(a);
 }
 
-// A plain BEGIN does nothing until the next statement, so it travels with one. JDBC follows each
-// commit with an empty transaction, and if that could be lost, it would report the commit as
-// failed.
+// The cause goes only to the log: Laravel runs a statement again if its error has words such as
+// "reset by peer".
+static void report_doubt(struct session *s, struct failure *f) {
+    sqlite3_log(f->code, "%s", f->message);
+    fail(f, SQLITE_IOERR, "%s", unknown);
+    s->in_doubt = true;
+    if (s->transaction.phase) {
+        transaction_lose(&s->transaction, f->code, "%s", f->message);
+    } else {
+        end(s, "the outcome of an earlier statement is unknown");
+    }
+}
+
+// A failure that would meet the next run too keeps its own code, as does a statement's own error.
+static void report_loss(struct session *s, struct verdict v, struct failure *f) {
+    struct transaction *t = &s->transaction;
+    bool passes = v.answered ? v.doubtful : v.retry || f->code == SQLITE_IOERR;
+    if (f->code == SQLITE_ABORT_ROLLBACK) {
+        transaction_lose(t, f->code, "%s", f->message);
+    } else if (!f->code || (v.answered && v.doubtful)) { // that doubt isn't the program's
+        transaction_lose(t, SQLITE_ABORT_ROLLBACK,
+                         "STREAM_EXPIRED: the transaction is lost, and will never commit. Send "
+                         "ROLLBACK, then run it again");
+    } else {
+        transaction_lose(t, SQLITE_ABORT_ROLLBACK,
+                         "STREAM_EXPIRED: the transaction has failed (%s), and will never commit. "
+                         "Send ROLLBACK",
+                         f->message);
+    }
+    if (f->code && passes) fail(f, t->loss.code, "%s", t->loss.message);
+}
+
+static bool may_commit(const struct session *s, const struct request *r, const struct control *c) {
+    if (s->transaction.phase) return transaction_commits(&s->transaction, c);
+    return r->type == REQUEST_RUN && !c->verb &&
+           (r->kind == SQL_CHANGE || r->kind == SQL_DEFINE || r->kind == SQL_OTHER);
+}
+
+// A writer's baton doesn't say that its transaction is lost. Only a broken foreign key leaves one
+// open after its COMMIT.
+static bool shows_loss(const struct transaction *t, const struct control *c, struct verdict v,
+                       const struct failure *f) {
+    return f->code == SQLITE_ABORT_ROLLBACK || v.doubtful ||
+           (f->code && (f->code & 0xff) != SQLITE_CONSTRAINT && transaction_commits(t, c));
+}
+
+// Tells the transaction what a request has left of it.
+static void settle(struct session *s, const struct request *r, const struct control *c,
+                   struct verdict v, struct failure *f) {
+    struct transaction *t = &s->transaction;
+    bool opens = r->begin || (!t->phase && c->verb), described = r->type == REQUEST_DESCRIBE;
+    if (v.doubtful && may_commit(s, r, c)) {
+        report_doubt(s, f);
+    } else if (v.answered && is_open(s->baton) && !shows_loss(t, c, v, f)) {
+        transaction_go_on(t, c, !f->code);
+    } else if (v.answered && described && t->phase <= PHASE_PENDING) {
+        // Its BEGIN is yet to be sent.
+    } else if (!f->code && !is_inside(s->baton) && (s->baton || may_commit(s, r, c))) {
+        transaction_end(t);
+    } else if (t->phase || (!f->code && c->verb)) {
+        report_loss(s, v, f);
+    }
+    if (t->phase == PHASE_LOST && transaction_admit(t, c) == ADMIT_SUCCEED) failure_clear(f);
+    if (s->ended.code) return;
+    if (v.answered && !s->baton) end(s, "the server has lost its session");
+    // The stream that the writer holds may now have a transaction, whose baton we lack.
+    if (!v.answered && v.doubtful && opens && is_held(s->baton))
+        end(s, "a transaction failed as it began, and so that will never commit");
+}
+
+static int deliver(struct session *s, const struct request *r, const struct control *c,
+                   struct answer *a, struct failure *f) {
+    struct verdict v = catch_up(s, PATIENCE_MS, f);
+    if (v.answered) v = exchange(s, r, PATIENCE_MS, a, f);
+    settle(s, r, c, v, f);
+    return f->code;
+}
+
+static int run(struct session *s, const struct request *r, const struct control *c,
+               struct answer *a, struct failure *f) {
+    struct transaction *t = &s->transaction;
+    struct scanner sql = {r->sql, strlen(r->sql)};
+    bool writes = sql_writes(sql, r->kind) || (t->begin && strcmp(t->begin, "BEGIN") != 0);
+    int rc = writes || (t->wrote && transaction_commits(t, c)) ? turn_await(&s->turn, &s->http) : 0;
+    if (rc) return fail(f, rc, "%s", sqlite3_errstr(rc));
+
+    struct request sent = *r;
+    sent.defers_keys = s->defers_keys;
+    sent.begin = t->begin;
+    deliver(s, &sent, c, a, f);
+    t->wrote |= writes && t->phase;
+
+    // Outside a transaction, the server keeps this PRAGMA only for its request.
+    struct pragma p = sql_pragma(sql);
+    if (t->phase || (!p.name.size && !is_busy(f->code))) {
+        s->defers_keys = false;
+    } else if (!f->code && p.value.size && token_names(p.name, "defer_foreign_keys")) {
+        s->defers_keys = token_is_on(p.value);
+    }
+
+    // No cursor streams in a transaction that has written.
+    if (r->kind != SQL_QUERY || !has_code(&a->error, "RESPONSE_TOO_LARGE") || t->wrote ||
+        t->phase >= PHASE_LOST || s->ended.code)
+        return f->code;
+    answer_free(a);
+    sent = *r;
+    sent.type = REQUEST_CURSOR;
+    return deliver(s, &sent, c, a, f);
+}
+
+// JDBC's driver begins the next transaction inside commit(), in just these words. If that could
+// fail, it would report the commit as failed, and go on with no transaction.
+static struct control control_of(const struct request *r) {
+    if (r->type != REQUEST_RUN) return (struct control){0};
+    struct control c = sql_control((struct scanner){r->sql, strlen(r->sql)});
+    if (r->is_scripted && strcmp(r->sql, "begin immediate;") == 0) c.postponed = "BEGIN IMMEDIATE";
+    if (r->is_scripted && strcmp(r->sql, "begin exclusive;") == 0) c.postponed = "BEGIN EXCLUSIVE";
+    return c;
+}
+
+// A ROLLBACK doesn't fail for want of a server, since its error would replace the one that the
+// program must act on.
+static int serve(struct session *s, const struct request *r, struct answer *a, struct failure *f) {
+    struct transaction *t = &s->transaction;
+    struct control c = control_of(r);
+    bool in_doubt = s->in_doubt, was_open = t->phase == PHASE_OPEN;
+    s->in_doubt = false;
+    if (s->ended.code && !transaction_passes_over(t, &c)) {
+        return fail(f, s->ended.code, "%s",
+                    in_doubt && c.verb == VERB_ROLLBACK ? unknown : s->ended.message);
+    }
+    switch (transaction_admit(t, &c)) {
+    case ADMIT_FAIL: return fail(f, t->loss.code, "%s", t->loss.message);
+    case ADMIT_SEND: return r->type == REQUEST_RUN ? run(s, r, &c, a, f) : deliver(s, r, &c, a, f);
+    case ADMIT_SUCCEED: break;
+    }
+    if (t->phase) return SQLITE_OK;
+    s->defers_keys = false;
+    if (c.verb != VERB_COMMIT) catch_up(s, was_open ? PATIENCE_MS : 0, f);
+    failure_clear(f);
+    return SQLITE_OK;
+}
+
 int session_send(struct session *s, const struct request *r, struct answer *a, struct failure *f) {
     leave_parent(s);
     while (s->arriving) receive(s, true);
-    if (s->ended.code) return fail(f, s->ended.code, "%s", s->ended.message);
-    if (r->type != REQUEST_RUN) return exchange(s, r, a, f);
-    struct scanner sql = {r->sql, strlen(r->sql)};
-    if (s->begun ? sql_ends_transaction(sql) : !is_inside(s->baton) && sql_begins_deferred(sql)) {
-        s->begun = !s->begun;
-        return SQLITE_OK;
-    }
-    struct request run = *r;
-    if (s->begun &&
-        r->kind == SQL_OTHER) { // it may end the transaction, and must not hide that this began
-        exchange(s, &(struct request){.type = REQUEST_RUN, .sql = "BEGIN", .kind = SQL_OTHER}, a,
-                 f);
-        answer_free(a);
-        s->begun = !is_inside(s->baton);
-        if (f->code) return f->code;
-        if (s->ended.code) return fail(f, s->ended.code, "%s", s->ended.message);
-    }
-    run.begins = s->begun;
-    exchange(s, &run, a, f);
-    s->begun &= !is_inside(s->baton);
-    bool too_large =
-        r->kind == SQL_QUERY && !r->after_write && has_code(&a->error, "RESPONSE_TOO_LARGE");
-    if (!too_large || s->begun || s->ended.code) return f->code;
-    answer_free(a);
-    run.type = REQUEST_CURSOR;
-    run.begins = false;
-    return exchange(s, &run, a, f);
+    serve(s, r, a, f);
+    const struct transaction *t = &s->transaction;
+    bool holds = t->phase == PHASE_OPEN && t->wrote && has_turn(s->baton);
+    turn_note(&s->turn, holds ? s->http.name->display : NULL);
+    return f->code;
 }
 
 void session_close(struct session *s) {
@@ -291,11 +424,13 @@ void session_close(struct session *s) {
         is_held(s->baton) ? make_post(s, &(struct request){.type = REQUEST_CLOSE}, &p) : NULL;
     if (body) {
         struct answer ignored = {0};
-        http_post(&s->http, &p, CLOSE_TIMEOUT_S, &ignored);
+        http_post(&s->http, &p, HASTY_TIMEOUT_S, &ignored);
         answer_free(&ignored);
         yajl_gen_free(body);
     }
     http_close(&s->http);
+    turn_note(&s->turn, NULL);
+    transaction_end(&s->transaction);
     failure_clear(&s->ended);
     free(s->baton);
 }

@@ -1,14 +1,20 @@
 // A session is one stream of a tenant, which is never replaced. It sends a request again, with the
-// same idempotency key, until it knows the outcome. If it can't learn one that matters, it ends.
+// same idempotency key, until it knows the outcome. A request that fails even so loses its
+// transaction. Outside one, a write whose outcome stays unknown ends the session.
 #pragma once
 
 #include "http.h"
+#include "transaction.h"
+#include "turn.h"
 
 struct session {
     struct http http;
-    char *baton;
-    bool begun;           // the program has run a plain BEGIN, which the server has yet to be sent
-    struct failure ended; // what every later request gets
+    char *baton; // it may still be inside a transaction that the program has left
+    struct transaction transaction;
+    struct turn turn;
+    bool defers_keys;        // the program has asked for that, for the transaction that comes next
+    bool in_doubt;           // the last statement got OUTCOME_UNKNOWN
+    struct failure ended;    // what every later request gets
     struct answer *arriving; // a cursor's, whose first rows have been handed over; or NULL
     long long received_ms;   // when that was last read
     unsigned forks;          // tells the process that last used it from that one's children
@@ -18,7 +24,8 @@ void session_start(struct session *s, const struct name *name, bool (*cancelled)
                    void *context);
 
 // Returns the code of f. The caller frees the answer, whose counters hold even after an error.
-// A very large result is still arriving afterwards, so the answer must stay where it is.
+// With stream=1, a very large result is still arriving afterwards, so the answer must stay where it
+// is.
 int session_send(struct session *s, const struct request *r, struct answer *a, struct failure *f);
 
 // Comes before the program reads a row of an answer. Unless the answer then has that row, counting

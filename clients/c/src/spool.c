@@ -11,6 +11,25 @@
 
 enum { FIRST_BYTES = 512, MEMORY_BYTES = 1 << 20 };
 
+static bool draw_key(struct spool *s) {
+    unsigned char key[32], counter[16] = {0};
+    s->writing = EVP_CIPHER_CTX_new();
+    s->reading = EVP_CIPHER_CTX_new();
+    errno = ENOMEM;
+    bool drawn = s->writing && s->reading && getentropy(key, sizeof key) == 0 &&
+                 EVP_EncryptInit_ex(s->writing, EVP_aes_256_ctr(), NULL, key, counter) &&
+                 EVP_EncryptInit_ex(s->reading, EVP_aes_256_ctr(), NULL, key, counter);
+    explicit_bzero(key, sizeof key);
+    return drawn;
+}
+
+// In this mode, encrypting and decrypting are the same.
+static bool apply_key(EVP_CIPHER_CTX *cipher, struct spool_buffer *b) {
+    unsigned char *bytes = (unsigned char *)b->bytes;
+    errno = EIO;
+    return EVP_EncryptUpdate(cipher, bytes, &(int){0}, bytes, (int)b->size);
+}
+
 static bool open_file(struct spool *s) {
     char path[PATH_MAX];
     const char *folder = getenv("TMPDIR");
@@ -23,7 +42,8 @@ static bool open_file(struct spool *s) {
 
 static bool flush(struct spool *s) {
     struct spool_buffer *b = &s->newest;
-    if (!s->has_file && !open_file(s)) return false;
+    if (!s->has_file && (!draw_key(s) || !open_file(s))) return false;
+    if (!apply_key(s->writing, b)) return false;
     for (size_t done = 0; done < b->size;) {
         ssize_t wrote = TEMP_FAILURE_RETRY(write(s->file, b->bytes + done, b->size - done));
         if (wrote < 0) return false;
@@ -75,7 +95,7 @@ static bool refill(struct spool *s) {
     if (got <= 0) return false;
     s->offset += got;
     b->size = (size_t)got;
-    return true;
+    return apply_key(s->reading, b);
 }
 
 bool spool_read(struct spool *s, void *bytes, size_t size) {
@@ -91,6 +111,8 @@ bool spool_read(struct spool *s, void *bytes, size_t size) {
 
 void spool_free(struct spool *s) {
     if (s->has_file) close(s->file);
+    EVP_CIPHER_CTX_free(s->writing);
+    EVP_CIPHER_CTX_free(s->reading);
     free(s->newest.bytes);
     free(s->oldest.bytes);
     *s = (struct spool){0};

@@ -1,7 +1,9 @@
 // A spool is a queue of bytes. It keeps a MiB at each end in memory, and the rest in a file with no
-// name.
+// name. The rows may be an encrypted tenant's, so that is encrypted, with a key that only the spool
+// has.
 #pragma once
 
+#include <openssl/evp.h>
 #include <stdbool.h>
 #include <stddef.h>
 #include <sys/types.h>
@@ -19,6 +21,7 @@ struct spool {
     int file;     // it only grows, since a child process may be reading it too
     off_t offset; // of the next read. The file's own would be shared with that child
     off_t file_size;
+    EVP_CIPHER_CTX *writing, *reading; // each goes once through the file's key stream
 };
 
 // These set errno if they return false.

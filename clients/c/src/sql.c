@@ -1,5 +1,6 @@
 #include "sql.h"
 
+#include <limits.h>
 #include <sqlite3.h>
 #include <stdlib.h>
 #include <string.h>
@@ -104,6 +105,42 @@ bool token_names(struct token t, const char *name) {
     return token_is(t, name);
 }
 
+// Takes the next byte of the name that a token spells, or 0. at starts as 0.
+static char take_letter(struct token t, size_t *at) {
+    bool quoted = t.size >= 2 && (t.type == TOKEN_QUOTED || *t.text == '\'');
+    size_t i = *at + quoted;
+    if (i + quoted >= t.size) return 0;
+    *at += quoted && *t.text != '[' && t.text[i] == *t.text ? 2 : 1;
+    return t.text[i];
+}
+
+void token_unquote(struct token t, char *name) {
+    for (size_t at = 0; (*name = take_letter(t, &at));) name++;
+}
+
+bool token_spells(struct token t, const char *name) {
+    for (size_t at = 0;; name++) {
+        char letter = take_letter(t, &at);
+        if (sqlite3_strnicmp(&letter, name, 1) != 0) return false;
+        if (!letter) return true;
+    }
+}
+
+int token_number(struct token t) {
+    int number = 0;
+    size_t at = 0;
+    for (char c = take_letter(t, &at); is_digit(c); c = take_letter(t, &at)) {
+        if (number > (INT_MAX - 9) / 10) return INT_MAX;
+        number = number * 10 + (c - '0');
+    }
+    return number;
+}
+
+bool token_is_on(struct token t) {
+    return token_number(t) || token_names(t, "on") || token_names(t, "yes") ||
+           token_names(t, "true");
+}
+
 static bool is_any(struct token t, const char *const *words) {
     while (*words && !token_is(t, *words)) words++;
     return *words != NULL;
@@ -168,20 +205,55 @@ bool sql_may_give_rows(struct scanner s, enum sql_kind kind) {
            !IS_ANY(t, "begin", "commit", "end", "rollback", "savepoint", "release");
 }
 
-static bool is_plain_end(struct token t, struct scanner *s) {
-    if (token_is(t, "transaction")) t = sql_next(s);
-    return t.type == TOKEN_END || token_is(t, ";");
+static bool is_end(struct token t) { return t.type == TOKEN_END || token_is(t, ";"); }
+
+static struct control savepoint_control(enum verb verb, struct token t, struct scanner *s) {
+    struct scanner rest = *s;
+    if (verb != VERB_SAVEPOINT && token_is(t, "savepoint") && !is_end(sql_next(&rest)))
+        t = sql_next(s);
+    return (struct control){.verb = !is_end(t) && is_end(sql_next(s)) ? verb : VERB_NONE,
+                            .savepoint = t};
 }
 
-bool sql_begins_deferred(struct scanner s) {
-    if (!token_is(first_token(&s), "begin")) return false;
-    struct token t = sql_next(&s);
-    return is_plain_end(token_is(t, "deferred") ? sql_next(&s) : t, &s);
+struct control sql_control(struct scanner s) {
+    struct token verb = first_token(&s), t = sql_next(&s);
+    if (token_is(verb, "savepoint")) return savepoint_control(VERB_SAVEPOINT, t, &s);
+    if (token_is(verb, "release")) return savepoint_control(VERB_RELEASE, t, &s);
+    if (token_is(verb, "begin")) {
+        if (token_is(t, "deferred")) t = sql_next(&s);
+        if (token_is(t, "transaction")) t = sql_next(&s);
+        return (struct control){.verb = VERB_BEGIN, .postponed = is_end(t) ? "BEGIN" : NULL};
+    }
+    if (token_is(t, "transaction")) {
+        t = sql_next(&s);
+        if (!is_end(t) && !token_is(t, "to")) t = sql_next(&s); // a name, which means nothing
+    }
+    bool rolls_back = token_is(verb, "rollback");
+    if (rolls_back && token_is(t, "to"))
+        return savepoint_control(VERB_ROLLBACK_TO, sql_next(&s), &s);
+    if (!is_end(t) || !IS_ANY(verb, "commit", "end", "rollback")) return (struct control){0};
+    return (struct control){.verb = rolls_back ? VERB_ROLLBACK : VERB_COMMIT};
 }
 
-bool sql_ends_transaction(struct scanner s) {
-    struct token t = first_token(&s);
-    return IS_ANY(t, "commit", "end", "rollback") && is_plain_end(sql_next(&s), &s);
+struct pragma sql_pragma(struct scanner s) {
+    struct pragma p = {.name.text = "", .value.text = ""};
+    if (!token_is(first_token(&s), "pragma")) return p;
+    struct token t;
+    do {
+        p.name = sql_next(&s);
+        t = sql_next(&s);
+    } while (token_is(t, "."));
+    if (IS_ANY(t, "=", "(")) p.value = sql_next(&s);
+    if (token_is(p.value, "+")) p.value = sql_next(&s);
+    return p;
+}
+
+bool sql_writes(struct scanner s, enum sql_kind kind) {
+    if (kind != SQL_OTHER) return kind == SQL_CHANGE || kind == SQL_DEFINE;
+    struct pragma p = sql_pragma(s);
+    if (p.value.size)
+        return token_names(p.name, "user_version") || token_names(p.name, "application_id");
+    return IS_ANY(first_token(&s), "vacuum", "analyze", "reindex");
 }
 
 bool sql_selects_whole_table(struct scanner s) {
@@ -209,6 +281,7 @@ static int count_arguments(struct scanner s) {
     if (IS_ANY(t, ")", "*")) return 0;
     int count = 1;
     for (long depth = 0; t.type != TOKEN_END && depth >= 0; t = sql_next(&s)) {
+        if (depth == 0 && token_is(t, "order")) break; // an aggregate's own
         depth += token_is(t, "(") - token_is(t, ")");
         count += depth == 0 && token_is(t, ",");
     }

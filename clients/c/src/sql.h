@@ -26,6 +26,14 @@ struct token sql_next(struct scanner *s);
 bool token_is(struct token t, const char *text);
 bool token_names(struct token t, const char *name);
 
+// For names that may have a quote inside. The caller leaves t.size + 1 bytes.
+void token_unquote(struct token t, char *name);
+bool token_spells(struct token t, const char *name);
+
+// These read a PRAGMA's value as SQLite does.
+int token_number(struct token t);
+bool token_is_on(struct token t);
+
 enum sql_kind {
     SQL_NONE,
     SQL_QUERY,
@@ -48,9 +56,34 @@ bool sql_selects_whole_table(struct scanner s);
 // Says whether it has a * that may stand for a table's columns.
 bool sql_may_select_all(struct scanner s);
 
-// These know only the plain forms, such as BEGIN DEFERRED and ROLLBACK TRANSACTION.
-bool sql_begins_deferred(struct scanner s);
-bool sql_ends_transaction(struct scanner s);
+enum verb {
+    VERB_NONE,
+    VERB_BEGIN,
+    VERB_COMMIT,
+    VERB_ROLLBACK,
+    VERB_SAVEPOINT,
+    VERB_RELEASE,
+    VERB_ROLLBACK_TO,
+};
+
+// What a statement does to its transaction.
+struct control {
+    enum verb verb;
+    struct token savepoint;
+    const char *postponed; // for a BEGIN that needn't be sent at once: what to send later
+};
+
+struct control sql_control(struct scanner s);
+
+// Both tokens are empty unless the statement is a PRAGMA, and the value is unless it has one.
+struct pragma {
+    struct token name, value;
+};
+
+struct pragma sql_pragma(struct scanner s);
+
+// Says whether the statement needs the write turn.
+bool sql_writes(struct scanner s, enum sql_kind kind);
 
 // Says whether the statement may call a function with so many arguments, or any number if that is
 // -1.

@@ -2,17 +2,10 @@
 
 #include "connection.h"
 
-static long long counter(struct connection *c, enum step which) {
-    connection_lock(c);
-    long long value = c->counters[which];
-    connection_unlock(c);
-    return value;
-}
-
 #define COUNTER(type, name, which)                                                                 \
     type sqlite3_##name(sqlite3 *db) {                                                             \
         struct connection *c = connection_of(db);                                                  \
-        return c ? (type)counter(c, which) : REAL(name)(db);                                       \
+        return c ? (type)c->counters[which] : REAL(name)(db);                                      \
     }
 
 COUNTER(int, changes, STEP_CHANGES)
@@ -21,17 +14,9 @@ COUNTER(int, total_changes, STEP_TOTAL_CHANGES)
 COUNTER(sqlite3_int64, total_changes64, STEP_TOTAL_CHANGES)
 COUNTER(sqlite3_int64, last_insert_rowid, STEP_ROWID)
 
-static int transaction_state(struct connection *c) {
-    connection_lock(c);
-    int state = SQLITE_TXN_NONE;
-    if (session_in_transaction(&c->session)) state = c->wrote ? SQLITE_TXN_WRITE : SQLITE_TXN_READ;
-    connection_unlock(c);
-    return state;
-}
-
 int sqlite3_get_autocommit(sqlite3 *db) {
     struct connection *c = connection_of(db);
-    return c ? transaction_state(c) == SQLITE_TXN_NONE : REAL(get_autocommit)(db);
+    return c ? !c->in_transaction : REAL(get_autocommit)(db);
 }
 
 static bool is_main(const char *schema) { return !schema || sqlite3_stricmp(schema, "main") == 0; }
@@ -39,7 +24,7 @@ static bool is_main(const char *schema) { return !schema || sqlite3_stricmp(sche
 int sqlite3_txn_state(sqlite3 *db, const char *zSchema) {
     struct connection *c = connection_of(db);
     if (!c) return REAL(txn_state)(db, zSchema);
-    return is_main(zSchema) ? transaction_state(c) : -1;
+    return is_main(zSchema) ? c->txn_state : -1;
 }
 
 sqlite3_filename sqlite3_db_filename(sqlite3 *db, const char *zDbName) {
@@ -59,6 +44,27 @@ void sqlite3_interrupt(sqlite3 *db) {
     } else {
         REAL(interrupt)(db);
     }
+}
+
+static int set_busy(struct connection *c, int timeout_ms, int (*handler)(void *, int),
+                    void *context) {
+    connection_lock(c);
+    struct turn *t = &c->session.turn;
+    t->timeout_ms = timeout_ms;
+    t->handler = handler;
+    t->handler_context = context;
+    connection_unlock(c);
+    return SQLITE_OK;
+}
+
+int sqlite3_busy_timeout(sqlite3 *db, int ms) {
+    struct connection *c = connection_of(db);
+    return c ? set_busy(c, ms, NULL, NULL) : REAL(busy_timeout)(db, ms);
+}
+
+int sqlite3_busy_handler(sqlite3 *db, int (*handler)(void *, int), void *context) {
+    struct connection *c = connection_of(db);
+    return c ? set_busy(c, 0, handler, context) : REAL(busy_handler)(db, handler, context);
 }
 
 void sqlite3_progress_handler(sqlite3 *db, int steps, int (*progress)(void *), void *context) {

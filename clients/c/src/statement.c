@@ -7,7 +7,14 @@
 #include <time.h>
 
 #include "parameters.h"
+#include "shell.h"
 #include "text.h"
+
+// The calls for a statement's columns can't fail, and drivers remember what those say. So a
+// statement is described as it is prepared, which can fail, unless this process has shown that its
+// driver takes a step before it asks. Only statements with parameters show that, since drivers run
+// others in ways of their own.
+static _Atomic enum { UNTRIED, STEPS_FIRST, ASKS_FIRST } driver;
 
 struct statement *statement_of(sqlite3_stmt *handle) {
     return registry_find(handle);
@@ -72,22 +79,32 @@ static int take_columns(struct statement *s, struct answer *a, struct failure *f
 }
 
 void statement_describe(struct statement *s) {
-    if (s->described || s->unheard.code) return;
+    if (s->described || s->undescribed.code) return;
     struct answer a = {0};
     struct request r = {.type = REQUEST_DESCRIBE, .sql = s->sql, .kind = s->kind};
     struct descriptions *known = &s->connection->descriptions;
     s->presumed = s->kind == SQL_QUERY && descriptions_find(known, s->sql, &a);
-    if (!s->presumed && !connection_send(s->connection, &r, &a, &s->unheard) &&
+    if (!s->presumed && !connection_send(s->connection, &r, &a, &s->undescribed) &&
         s->kind == SQL_QUERY)
         descriptions_add(known, s->sql, &a);
-    s->described = !s->unheard.code && (s->running || !take_columns(s, &a, &s->unheard));
+    s->described = !s->undescribed.code && (s->running || !take_columns(s, &a, &s->undescribed));
     s->read_only = s->described && a.read_only;
     answer_free(&a);
-    if (s->unheard.code) connection_raise(s->connection, &s->unheard);
+    if (s->undescribed.code) connection_raise(s->connection, &s->undescribed);
+}
+
+// SQLite takes no mutex for this, so it takes one only to ask the server.
+void statement_need_columns(struct statement *s) {
+    if (!s->stepped) driver = ASKS_FIRST;
+    if (s->has_columns || !s->may_give_rows || s->failure.code || s->running) return;
+    connection_lock(s->connection);
+    statement_describe(s);
+    connection_unlock(s->connection);
 }
 
 static void stop(struct statement *s) {
     REAL(reset)(s->row);
+    if (s->running && s->kind == SQL_CHANGE) connection_count(s->connection, &s->answer);
     session_drop(&s->connection->session, &s->answer);
     s->rows_read = 0;
     if (!s->running) return;
@@ -107,14 +124,18 @@ static void destroy(struct statement *s) {
     REAL(finalize)(s->handle);
     columns_free(s->columns, s->column_count);
     failure_clear(&s->failure);
-    failure_clear(&s->unheard);
+    failure_clear(&s->undescribed);
     free(s->sql);
     free(s);
 }
 
-// Programs prepare SELECT * FROM t to learn whether a table exists. So that alone is checked now,
-// if check is set, and any other statement's errors come with its first step.
-static int compile(struct statement *s, bool check, struct failure *f) {
+// Programs prepare SELECT * FROM t to learn whether a table exists.
+static bool is_described_at_once(const struct statement *s, struct scanner sql) {
+    return !s->is_scripted && s->may_give_rows &&
+           (driver != STEPS_FIRST || sql_selects_whole_table(sql));
+}
+
+static int compile(struct statement *s, struct failure *f) {
     struct connection *c = s->connection;
     if (!s->sql) return fail_locally(f, SQLITE_NOMEM);
     size_t size = strlen(s->sql);
@@ -130,11 +151,12 @@ static int compile(struct statement *s, bool check, struct failure *f) {
                     rc == SQLITE_NOMEM ? sqlite3_errstr(rc) : sqlite3_errmsg(c->shadow));
     s->entry.handle = s->handle;
     if (!registry_add(&s->entry)) return fail_locally(f, SQLITE_NOMEM);
-    if (check && sql_selects_whole_table((struct scanner){s->sql, size})) statement_describe(s);
-    return s->unheard.code ? fail(f, s->unheard.code, "%s", s->unheard.message) : SQLITE_OK;
+    if (is_described_at_once(s, (struct scanner){s->sql, size})) statement_describe(s);
+    return s->undescribed.code ? fail(f, s->undescribed.code, "%s", s->undescribed.message)
+                               : SQLITE_OK;
 }
 
-static int create(struct connection *c, struct scanner sql, bool check, sqlite3_stmt **handle,
+static int create(struct connection *c, struct scanner sql, bool is_scripted, sqlite3_stmt **handle,
                   struct failure *f) {
     enum sql_kind kind = sql_classify(sql);
     if (kind == SQL_NONE) return SQLITE_OK;
@@ -142,10 +164,11 @@ static int create(struct connection *c, struct scanner sql, bool check, sqlite3_
     if (!s) return fail_locally(f, SQLITE_NOMEM);
     *s = (struct statement){
         .connection = c, .next = c->statements, .sql = strndup(sql.at, sql.left), .kind = kind};
+    s->is_scripted = is_scripted;
     s->may_give_rows = sql_may_give_rows(sql, kind);
     if (s->next) s->next->previous = s;
     c->statements = s;
-    if (compile(s, check, f)) {
+    if (compile(s, f)) {
         destroy(s);
     } else {
         *handle = s->handle;
@@ -153,21 +176,23 @@ static int create(struct connection *c, struct scanner sql, bool check, sqlite3_
     return f->code;
 }
 
-int statement_prepare(struct connection *c, const char *sql, int size, bool check,
+int statement_prepare(struct connection *c, const char *sql, int size, bool is_scripted,
                       sqlite3_stmt **handle, const char **tail) {
     *handle = NULL;
     if (!sql) return SQLITE_MISUSE;
     struct failure f = {0};
     struct scanner rest = {sql, size < 0 ? SIZE_MAX : (size_t)size};
+    shell_report();
     connection_lock(c);
     if (c->closing) {
         fail_locally(&f, SQLITE_MISUSE);
     } else if (!sql_cut(&rest)) {
         fail_locally(&f, SQLITE_NOMEM);
     } else {
-        create(c, (struct scanner){sql, (size_t)(rest.at - sql)}, check, handle, &f);
+        create(c, (struct scanner){sql, (size_t)(rest.at - sql)}, is_scripted, handle, &f);
     }
     if (tail) *tail = rest.at;
+    if (f.code) shell_note(&f);
     int rc = connection_raise(c, &f);
     connection_unlock(c);
     failure_clear(&f);
@@ -177,21 +202,21 @@ int statement_prepare(struct connection *c, const char *sql, int size, bool chec
 int sqlite3_prepare(sqlite3 *db, const char *sql, int size, sqlite3_stmt **handle,
                     const char **tail) {
     struct connection *c = connection_of(db);
-    return c ? statement_prepare(c, sql, size, true, handle, tail)
+    return c ? statement_prepare(c, sql, size, false, handle, tail)
              : REAL(prepare)(db, sql, size, handle, tail);
 }
 
 int sqlite3_prepare_v2(sqlite3 *db, const char *sql, int size, sqlite3_stmt **handle,
                        const char **tail) {
     struct connection *c = connection_of(db);
-    return c ? statement_prepare(c, sql, size, true, handle, tail)
+    return c ? statement_prepare(c, sql, size, false, handle, tail)
              : REAL(prepare_v2)(db, sql, size, handle, tail);
 }
 
 int sqlite3_prepare_v3(sqlite3 *db, const char *sql, int size, unsigned flags,
                        sqlite3_stmt **handle, const char **tail) {
     struct connection *c = connection_of(db);
-    return c ? statement_prepare(c, sql, size, true, handle, tail)
+    return c ? statement_prepare(c, sql, size, false, handle, tail)
              : REAL(prepare_v3)(db, sql, size, flags, handle, tail);
 }
 
@@ -210,9 +235,11 @@ static int run(struct statement *s) {
     struct connection *c = s->connection;
     struct failure *f = &s->failure;
     struct request r = {.type = REQUEST_RUN, .sql = s->sql, .kind = s->kind};
+    r.is_scripted = s->is_scripted;
     r.argument_count = sqlite3_bind_parameter_count(s->handle);
     r.arguments = calloc((size_t)r.argument_count + 1, sizeof(sqlite3_value *));
     if (!r.arguments) return fail_locally(f, SQLITE_NOMEM);
+    if (r.argument_count && !s->is_scripted && driver == UNTRIED) driver = STEPS_FIRST;
     if (!c->running++) c->interrupted = false;
     s->running = true;
     s->started_ns = now_ns();
@@ -265,10 +292,11 @@ static bool await_row(struct statement *s) {
 
 static int step(struct statement *s) {
     failure_clear(&s->failure);
-    if (!s->running) {
-        s->failure = s->unheard;
-        s->unheard = (struct failure){0};
-        if (!s->failure.code) run(s);
+    s->stepped = true;
+    if (!s->running && s->undescribed.code) {
+        fail(&s->failure, s->undescribed.code, "%s", s->undescribed.message);
+    } else if (!s->running) {
+        run(s);
     }
     if (!s->failure.code && await_row(s) && !load_row(s)) {
         connection_trace(s->connection, SQLITE_TRACE_ROW, s->handle, NULL);
@@ -277,6 +305,7 @@ static int step(struct statement *s) {
     stop(s);
     if (!s->failure.code) return REAL(step)(s->handle); // it is at its last row, so it ends too
     REAL(reset)(s->handle);
+    shell_note(&s->failure);
     return connection_raise(s->connection, &s->failure);
 }
 

@@ -1,6 +1,6 @@
 // A statement of a tenant. Its first step runs it at the server and takes the whole result, so
-// a request can be sent again whenever it fails. Only one that is too large for that comes as it is
-// read.
+// a request can be sent again whenever it fails. Only with stream=1 does a very large one come
+// as it is read.
 #pragma once
 
 #include "connection.h"
@@ -13,6 +13,8 @@ struct statement {
     char *sql;
     enum sql_kind kind;
     bool may_give_rows;
+    bool is_scripted; // it comes from sqlite3_exec
+    bool stepped;
 
     // The row is SELECT ? AS name, ... on the shadow. It holds the current row's values, so SQLite
     // itself converts them. It is NULL if there are no columns.
@@ -28,7 +30,8 @@ struct statement {
     long long rows_read, started_ns;
 
     struct failure failure; // of the last step, until a reset
-    struct failure unheard; // of a description, which the next step reports
+    // The failure of a description. The program was told of no columns, so every step gives this.
+    struct failure undescribed;
 };
 
 // Returns NULL for a statement of a local database.
@@ -37,6 +40,9 @@ struct statement *statement_of(sqlite3_stmt *handle);
 // Asks the server what the statement gives, unless it has told. It needs the connection's mutex.
 void statement_describe(struct statement *s);
 
-// This is sqlite3_prepare_v2. Without check, it never asks the server.
-int statement_prepare(struct connection *c, const char *sql, int size, bool check,
+// Comes before the program is told of a statement's columns.
+void statement_need_columns(struct statement *s);
+
+// This is sqlite3_prepare_v2. For a script, it never asks the server.
+int statement_prepare(struct connection *c, const char *sql, int size, bool is_scripted,
                       sqlite3_stmt **handle, const char **tail);

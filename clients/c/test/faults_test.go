@@ -121,18 +121,21 @@ func TestAConnectionInDoubtGoesNoFurther(t *testing.T) {
 	}), "INSERT INTO t VALUES (3);")
 	matches(t, got, `OUTCOME_UNKNOWN: the statement may or may not have been applied \(10\)$`) // with no cause, which Laravel might act on
 
-	// A query that is cut short gives no rows. That ends its connection only inside a transaction.
-	got = r.shell(r.through(on("SELECT a", endEarly)), "SELECT a, ? FROM t;", "BEGIN;", "INSERT INTO t VALUES (4);", "SELECT a, ? FROM t;", "COMMIT;")
+	// A query that is cut short gives no rows. Inside a transaction, it loses that.
+	got = r.shell(r.through(on("SELECT a", endEarly)), "SELECT a FROM t;", "BEGIN;", "INSERT INTO t VALUES (4);", "SELECT a FROM t;", "COMMIT;")
 	matches(t, got, `^.*line 1: .*cut short.*\n.*line 4: .*cut short.*\n.*line 5: .*will never commit.*$`)
 	r.want("SELECT group_concat(a) FROM t", "1,3")
 
-	// A cursor, whose lines are each whole, gives its rows and then the error.
+	// A cursor, whose lines are each whole, gives no rows either. With stream=1 it gives them, and then the error.
 	_, err := r.admin.SetLimits(r.Context(), "acme", api.Limits{ResultBytes: 1 << 20})
 	must(t, err)
-	got = r.shell(r.through(func(w http.ResponseWriter, _, answer []byte) {
+	cut := r.through(func(w http.ResponseWriter, _, answer []byte) {
 		before, _, _ := bytes.Cut(answer, []byte(`{"type":"step_end"`))
 		_, _ = w.Write(before)
-	}), "WITH n(i) AS (VALUES (1) UNION SELECT i + 1 FROM n LIMIT 100000) SELECT i FROM n;")
+	})
+	const large = "WITH n(i) AS (VALUES (1) UNION SELECT i + 1 FROM n LIMIT 100000) SELECT i FROM n;"
+	matches(t, r.shell(cut, large), `^.*line 1: .*cut short.*$`)
+	got = r.shell(cut+"?stream=1", large)
 	matches(t, got, `(?m)^1\n2$`)
 	matches(t, got, `line 1: .*cut short after 100000 rows`)
 
@@ -146,7 +149,7 @@ func TestATooLargeStatementInATransactionLeavesNoDoubt(t *testing.T) {
 	r := newRig(t)
 	large := "INSERT INTO t VALUES ('" + strings.Repeat("x", api.MaxRequestBytes) + "');"
 	got := r.shell(nameAt(r.proxy), "CREATE TABLE t(a);", "BEGIN;", "INSERT INTO t VALUES (1);", large, "COMMIT;")
-	matches(t, got, `^.*line 4: .*STREAM_EXPIRED.*TOO_LARGE.*\n.*line 5: STREAM_EXPIRED.*didn't commit it.*$`)
+	matches(t, got, `^.*line 4: .*STREAM_EXPIRED.*TOO_LARGE.*\n.*line 5: STREAM_EXPIRED.*TOO_LARGE.*$`)
 	r.want("SELECT count(*) FROM t", "0")
 }
 
@@ -160,16 +163,11 @@ func TestAnImportWhoseCommitIsLost(t *testing.T) {
 		}
 		pass(w, request, answer)
 	}))
-	if got := r.shell(name, ".import --csv customers.csv customers"); got != "" {
-		t.Errorf("the program now reports it, so the manual and the known issues are out of date: %s", got)
-	}
-
-	script := strings.Replace(r.examples("sqlite-library.md", "sh")[1], "sqlite3 "+nameAt(r.proxy), "/usr/bin/sqlite3 "+name, 1)
-	out, err := r.command("sh", "-c", script).CombinedOutput()
+	out, err := r.command("/usr/bin/sqlite3", name, ".import --csv customers.csv customers").CombinedOutput()
 	if err == nil {
-		t.Error("the manual's command has succeeded")
+		t.Error("the program has exited with 0")
 	}
-	matches(t, string(out), `STREAM_EXPIRED`)
+	matches(t, string(out), `^Error: STREAM_EXPIRED.*\n$`)
 	r.want("SELECT count(*) FROM customers", "0")
 }
 

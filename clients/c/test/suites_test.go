@@ -18,7 +18,7 @@ var moduleExcuses = []excuse{
 	{`^userfunctions\.(Function|Aggregate)|^hooks\.Collation`, `program's own|CheckFuncDeterministic|user-defined`, "the program's own functions and collations can't run on the server"},
 	{`^userfunctions\.Authorizer|CheckBpo37347`, `sqlite3_set_authorizer`, "nor can its authorizer"},
 	{`CheckOnConflictRollback`, `STREAM_EXPIRED`, "a transaction that SQLite rolls back counts as lost, so it needs a ROLLBACK"},
-	{`CheckRaiseTimeout|CheckLocking`, ``, "writers queue at the server, so the second waits for the first's timeout where it would get SQLITE_BUSY"},
+	{`CheckPragma`, `count_changes`, "the server would ignore that PRAGMA, so it is refused"},
 }
 
 var dialectExcuses = []excuse{

@@ -3,8 +3,10 @@
 
 #include <pthread.h>
 #define SQLITE_CORE
+#include <signal.h>
 #include <sqlite3ext.h>
 #include <stdatomic.h>
+#include <unistd.h>
 
 #include "check.h"
 
@@ -102,9 +104,15 @@ static void check_refusals(sqlite3 *db) {
     REFUSES(sqlite3_prepare16_v2, u"SELECT 1", -1, &stmt, NULL);
     REFUSES(sqlite3_load_extension, "x", NULL, NULL);
     REFUSES(sqlite3_db_config, SQLITE_DBCONFIG_ENABLE_FKEY, 0, &n);
+    CHECK(run(db, "INSERT INTO t VALUES (1)") && says(db, "sqlite3_db_config"));
+    REFUSES(sqlite3_table_column_metadata, "main", "t", "a", NULL, NULL, NULL, NULL, NULL);
+    CHECK(run(db, "INSERT INTO t VALUES (1)") && says(db, "sqlite3_table_column_metadata"));
+    CHECK(run(db, "PRAGMA main.count_changes = 1") && says(db, "count_changes"));
+    CHECK(run(db, "PRAGMA count_changes = OFF; PRAGMA short_column_names = 'on'") == SQLITE_OK);
     CHECK(!sqlite3_serialize(db, "main", NULL, 0) && says(db, "sqlite3_serialize"));
     CHECK(sqlite3_open(":memory:", &local) == SQLITE_OK);
-    CHECK(!sqlite3_backup_init(db, "main", local, "main") && says(db, "sqlite3_backup_init"));
+    CHECK(!sqlite3_backup_init(db, "main", local, "main") && says(db, "sqlite3_backup_init") &&
+          says(local, "sqlite3_backup_init"));
     CHECK(!sqlite3_backup_init(local, "main", db, "main") && says(local, "sqlite3_backup_init"));
     CHECK(sqlite3_db_config(local, SQLITE_DBCONFIG_ENABLE_FKEY, 1, &n) == SQLITE_OK && n == 1);
     sqlite3_close(local);
@@ -115,12 +123,18 @@ static void check_refusals(sqlite3 *db) {
     CHECK(number(db, "SELECT count(*) FROM t") == 0);
     CHECK(run(db, "SELECT '\xff'") == SQLITE_ERROR && says(db, "UTF-8"));
 
-    // A statement that couldn't tell its columns doesn't run, even if it could by now.
+    // Once this process has stepped without asking for the columns, a prepare no longer does.
+    // If they are then asked for in vain, the statement never runs, even if it could by now.
+    CHECK(sqlite3_prepare_v2(db, "SELECT *, ? FROM later", -1, &stmt, NULL) == SQLITE_ERROR);
+    CHECK(number(db, "SELECT ? IS NULL") == 1);
     CHECK(sqlite3_prepare_v2(db, "SELECT *, ? FROM later", -1, &stmt, NULL) == SQLITE_OK);
     CHECK(sqlite3_column_count(stmt) == 0 && run(db, "CREATE TABLE later(a)") == SQLITE_OK);
-    CHECK(sqlite3_step(stmt) == SQLITE_ERROR && says(db, "no such table: later"));
-    CHECK(sqlite3_step(stmt) == SQLITE_DONE && sqlite3_column_count(stmt) == 2);
+    for (int i = 0; i < 2; i++) {
+        CHECK(sqlite3_step(stmt) == SQLITE_ERROR && says(db, "no such table: later"));
+        sqlite3_reset(stmt);
+    }
     sqlite3_finalize(stmt);
+    CHECK(sqlite3_prepare_v2(db, "SELECT *, ? FROM absent", -1, &stmt, NULL) == SQLITE_ERROR);
 }
 
 static void own_function(sqlite3_context *call, int count, sqlite3_value **values) {
@@ -130,6 +144,10 @@ static void own_function(sqlite3_context *call, int count, sqlite3_value **value
 static int own_order(void *unused, int a_size, const void *a, int b_size, const void *b) {
     (void)unused, (void)a, (void)b;
     return a_size - b_size;
+}
+
+static void define_late(void *unused, sqlite3 *db, int encoding, const char *name) {
+    sqlite3_create_collation(db, name, encoding, unused, own_order);
 }
 
 static void check_definitions(void) {
@@ -148,6 +166,10 @@ static void check_definitions(void) {
     CHECK(run(db, "SELECT lower(1)") == SQLITE_OK);
     CHECK(!sqlite3_create_collation(db, "length", SQLITE_UTF8, NULL, own_order));
     CHECK(run(db, "SELECT 'a' < 'b' COLLATE length") && says(db, "\"length\""));
+    CHECK(!sqlite3_collation_needed(db, NULL, define_late));
+    CHECK(run(db, "SELECT 'a' < 'b' COLLATE uint") && says(db, "\"uint\""));
+    CHECK(!sqlite3_create_function(db, "sum", 1, SQLITE_UTF8, NULL, own_function, NULL, NULL));
+    CHECK(run(db, "SELECT sum(a ORDER BY a, -a) FROM t") && says(db, "\"sum\""));
     CHECK(!sqlite3_create_collation(db, "NOCASE", SQLITE_UTF8, NULL, own_order));
     CHECK(run(db, "SELECT 1") && says(db, "NOCASE"));
     sqlite3_close(db);
@@ -209,6 +231,43 @@ static void check_interrupt(sqlite3 *db) {
     CHECK(number(db, "SELECT 5") == 5);
 }
 
+static int commit_at_third_try(void *holder, int tries) {
+    return tries < 2 || run(holder, "COMMIT") == SQLITE_OK;
+}
+
+// At the server, the second writer would wait until the first had lost its transaction.
+static void check_own_turn(sqlite3 *db) {
+    sqlite3 *other = open_as("%s");
+    CHECK(run(db, "CREATE TABLE turns(a); BEGIN; INSERT INTO turns VALUES (1)") == SQLITE_OK);
+    CHECK(run(other, "INSERT INTO turns VALUES (2)") == SQLITE_BUSY && says(other, "locked"));
+    CHECK(run(other, "PRAGMA busy_timeout=20; BEGIN IMMEDIATE") == SQLITE_BUSY);
+    CHECK(run(other, "BEGIN") == SQLITE_OK && sqlite3_txn_state(other, NULL) == SQLITE_TXN_NONE);
+    CHECK(number(other, "SELECT count(*) FROM turns") == 0 && run(other, "COMMIT") == SQLITE_OK);
+    sqlite3_busy_handler(other, commit_at_third_try, db);
+    CHECK(run(other, "INSERT INTO turns VALUES (4)") == SQLITE_OK);
+    CHECK(number(db, "SELECT sum(a) FROM turns") == 5);
+    sqlite3_close(other);
+}
+
+static sqlite3 *signalled;
+
+static void on_alarm(int unused) {
+    (void)unused;
+    sqlite3_interrupt(signalled); // NOLINT(bugprone-signal-handler,cert-sig30-c): SQLite allows it
+}
+
+// A handler that took a lock would soon meet its own thread inside it.
+static void check_signals(sqlite3 *db) {
+    sqlite3_stmt *stmt = NULL;
+    signalled = db;
+    CHECK(!sqlite3_prepare_v2(db, "SELECT 1", -1, &stmt, NULL) && sqlite3_step(stmt) == SQLITE_ROW);
+    CHECK(signal(SIGALRM, on_alarm) != SIG_ERR);
+    ualarm(100, 100);
+    for (int i = 0; i < 2000000; i++) CHECK(sqlite3_column_int(stmt, 0) == 1);
+    ualarm(0, 0);
+    sqlite3_finalize(stmt);
+}
+
 // The last statement closes the connection, and that rolls back.
 static void check_late_close(sqlite3 *db) {
     sqlite3 *other = open_as("%s");
@@ -231,6 +290,8 @@ int main(int argc, char **argv) {
     check_extensions();
     check_threads(db);
     check_interrupt(db);
+    check_signals(db);
+    check_own_turn(db);
     check_late_close(db);
     CHECK(sqlite3_close(db) == SQLITE_OK);
 }

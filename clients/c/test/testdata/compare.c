@@ -175,6 +175,18 @@ static const char *const script[] = {
     "DELETE FROM log RETURNING what",
     "ROLLBACK",
     "SELECT * FROM log",
+    "PRAGMA defer_foreign_keys=ON",
+    "BEGIN",
+    "INSERT INTO c VALUES (97, NULL)",
+    "COMMIT",
+    "ROLLBACK",
+    "PRAGMA defer_foreign_keys=ON",
+    "BEGIN IMMEDIATE",
+    "INSERT INTO c VALUES (97, NULL)",
+    "ROLLBACK",
+    "BEGIN",
+    "INSERT INTO c VALUES (97, NULL)",
+    "ROLLBACK",
     "CREATE TEMP TABLE scratch AS SELECT name FROM p",
     "INSERT INTO scratch VALUES ('new')",
     "SELECT * FROM scratch ORDER BY 1",
@@ -271,6 +283,29 @@ static void compare_interleaving(void) {
     finish();
 }
 
+// A change is counted at its end, whatever has run since its first row.
+static void compare_counts(void) {
+    sqlite3_stmt *outer[2];
+    prepare("UPDATE w SET more = 'y' RETURNING k");
+    SAME(sqlite3_step);
+    memcpy(outer, stmt, sizeof outer);
+    run("INSERT INTO log VALUES (8)");
+    memcpy(stmt, outer, sizeof outer);
+    finish();
+
+    // FTS5 writes its index at the COMMIT, which the next change must not be credited with.
+    BOTH {
+        sqlite3_limit(db[side], SQLITE_LIMIT_VARIABLE_NUMBER, 100);
+        CHECK(!sqlite3_exec(db[side],
+                            "CREATE VIRTUAL TABLE words USING fts5(a); BEGIN;"
+                            "INSERT INTO words VALUES ('a'); COMMIT",
+                            NULL, NULL, NULL));
+        int before = sqlite3_total_changes(db[side]);
+        CHECK(!sqlite3_exec(db[side], "DELETE FROM log WHERE 0", NULL, NULL, NULL));
+        CHECK(sqlite3_total_changes(db[side]) == before);
+    }
+}
+
 static int note_row(void *text, int count, char **values, char **names) {
     for (int i = 0; i < count; i++) sqlite3_str_appendf(text, "%s=%Q ", names[i], values[i]);
     return same_text(values[0], "stop");
@@ -316,5 +351,6 @@ int main(int argc, char **argv) {
     BOTH CHECK(sqlite3_next_stmt(db[side], NULL) == stmt[side] &&
                !sqlite3_next_stmt(db[side], stmt[side]));
     finish();
+    compare_counts();
     BOTH CHECK(sqlite3_close(db[side]) == SQLITE_OK);
 }

@@ -1,15 +1,18 @@
 """Uses the tenant that TENANT names through Python's sqlite3."""
 
+import faulthandler
 import os
+import re
 import resource
 import signal
 import sqlite3
+import threading
 import unittest
 from collections.abc import Callable
 
 
-def connect() -> sqlite3.Connection:
-    return sqlite3.connect(os.environ["TENANT"])
+def connect(options: str = "") -> sqlite3.Connection:
+    return sqlite3.connect(os.environ["TENANT"] + options)
 
 
 def fork(work: Callable[[], object]) -> int:
@@ -32,6 +35,10 @@ class Tenant(unittest.TestCase):
 
     def count(self) -> object:
         return connect().execute("SELECT count(*) FROM t").fetchone()[0]
+
+    def stream(self) -> None:
+        self.db = connect("?stream=1")
+        self.addCleanup(self.db.close)
 
     def wait(self, pid: int) -> None:
         self.assertEqual(os.waitpid(pid, 0)[1], 0)
@@ -91,6 +98,7 @@ class Tenant(unittest.TestCase):
         self.assertLess(resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - before, 16 << 10)
 
     def test_a_result_beyond_the_limit_comes_as_it_is_read(self) -> None:
+        self.stream()
         os.environ["TMPDIR"] = "absent"
         self.addCleanup(os.environ.pop, "TMPDIR")
         endless = "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT i, printf('%.1000c', 'x') FROM n"
@@ -105,6 +113,7 @@ class Tenant(unittest.TestCase):
         self.assertEqual(self.count(), 2)
 
     def test_a_child_does_not_keep_a_result_that_its_parent_drops(self) -> None:
+        self.stream()
         self.db.executescript("BEGIN; SELECT * FROM t")
         rows = self.db.execute("SELECT zeroblob(1000) FROM generate_series(1, 1000000000)")
         child = fork(signal.pause)
@@ -115,8 +124,11 @@ class Tenant(unittest.TestCase):
             self.db.execute("INSERT INTO t VALUES (1)")
         self.assertEqual(self.count(), 1)
 
-    def test_such_a_result_may_fail_after_its_first_rows(self) -> None:
-        rows = self.db.execute("SELECT zeroblob(1000), abs(iif(value < 40000, 0, -1 << 63)) FROM generate_series(1, 50000)")
+    def test_only_a_streamed_result_may_fail_after_its_first_rows(self) -> None:
+        query = "SELECT zeroblob(1000), abs(iif(value < 40000, 0, -1 << 63)) FROM generate_series(1, 50000)"
+        self.assertRaisesRegex(sqlite3.OperationalError, "overflow", self.db.execute, query)
+        self.stream()
+        rows = self.db.execute(query)
         self.assertEqual(next(rows), (bytes(1000), 0))
         self.assertRaisesRegex(sqlite3.OperationalError, "overflow", list, rows)
         self.assertEqual(self.db.execute("SELECT 1").fetchall(), [(1,)])
@@ -135,6 +147,32 @@ class Tenant(unittest.TestCase):
         self.addCleanup(os.environ.pop, "TMPDIR")
         self.assertRaisesRegex(sqlite3.OperationalError, "TMPDIR", self.db.execute, "SELECT zeroblob(2000000)")
 
+    def test_no_row_reaches_the_disk_in_the_clear(self) -> None:
+        rows = self.db.execute("SELECT 'a secret ' || value FROM generate_series(1, 200000)")
+        spooled = b""
+        for fd in os.listdir("/proc/self/fd"):
+            if re.search(r"/paddock-\w{6} \(deleted\)$", os.path.realpath(f"/proc/self/fd/{fd}")):
+                spooled += os.pread(int(fd), 64 << 20, 0)
+        self.assertGreater(len(spooled), 1 << 20)
+        self.assertNotIn(b"secret", spooled)
+        self.assertEqual(rows.fetchall(), [(f"a secret {i}",) for i in range(1, 200001)])
+
+    def test_the_state_can_be_read_while_another_thread_is_in_a_statement(self) -> None:
+        db = sqlite3.connect(os.environ["TENANT"], check_same_thread=False)
+        inside, seen = threading.Event(), threading.Event()
+
+        def hold(_: str) -> None:
+            inside.set()
+            seen.wait()
+
+        db.set_trace_callback(hold)
+        query = threading.Thread(target=db.execute, args=["SELECT 1"])
+        query.start()
+        inside.wait()
+        self.assertEqual((db.in_transaction, db.total_changes), (False, 0))
+        seen.set()
+        query.join()
+
     def test_tracing(self) -> None:
         seen: list[str] = []
         self.db.set_trace_callback(seen.append)
@@ -142,4 +180,5 @@ class Tenant(unittest.TestCase):
         self.assertEqual(seen, ["SELECT 'it''s', x'00'"])
 
 
+faulthandler.dump_traceback_later(600, exit=True)  # a deadlock would hold the interpreter's lock
 unittest.main()

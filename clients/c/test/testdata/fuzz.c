@@ -9,7 +9,7 @@
 
 // An answer that is accepted has whole rows, however it was split.
 static long long read_answer(const char *data, size_t size, size_t split) {
-    struct answer a = {.begins = size % 2};
+    struct answer a = {.preludes = (int)(size % 4), .counts_first = size % 4 > 1};
     bool ok = answer_feed(&a, data, split) && answer_feed(&a, data + split, size - split) &&
               answer_end(&a);
     for (long long i = 0; ok && i < a.row_count * a.column_count; i++) {
@@ -36,9 +36,12 @@ static long long read_response(const char *data, size_t size, size_t split) {
     return seen;
 }
 
+static bool controls; // the last statement, by SQLite's word
+
 static int only_compile(void *unused, int action, const char *a, const char *b, const char *c,
                         const char *d) {
     (void)unused, (void)a, (void)b, (void)c, (void)d;
+    controls |= action == SQLITE_TRANSACTION || action == SQLITE_SAVEPOINT;
     return action == SQLITE_PRAGMA ? SQLITE_DENY : SQLITE_OK; // those act as they are compiled
 }
 
@@ -56,17 +59,26 @@ static void read_sql(const char *sql) {
     struct scanner whole = {first, strlen(first)};
     enum sql_kind kind = sql_classify(whole);
     bool gives_rows = sql_may_give_rows(whole, kind);
-    (void)(sql_calls(whole, "a", 1) + sql_collates(whole, "a") + sql_begins_deferred(whole) +
-           sql_ends_transaction(whole) + sql_selects_whole_table(whole) +
+    (void)(sql_calls(whole, "a", 1) + sql_collates(whole, "a") + sql_writes(whole, kind) +
+           token_is_on(sql_pragma(whole).value) + sql_selects_whole_table(whole) +
            sql_may_select_all(whole));
     sqlite3_free(sql_mark_patterns(whole));
+    struct control control = sql_control(whole);
+    if (control.savepoint.size) {
+        char *name = malloc(control.savepoint.size + 1);
+        token_unquote(control.savepoint, name);
+        CHECK(token_spells(control.savepoint, name));
+        free(name);
+    }
 
     sqlite3_stmt *real = NULL, *ours = NULL;
     const char *tail = NULL;
     int rc = parameters_compile(&c, first, &ours);
     if (!rc) sqlite3_free(parameters_expand(ours, first));
+    controls = false;
     if (!sqlite3_prepare_v2(c.shadow, sql, -1, &real, &tail) && real) {
         CHECK(!rc && tail == rest.at && kind != SQL_NONE);
+        CHECK(!control.verb == !controls || kind == SQL_EXPLAIN || kind == SQL_EXPLAIN_PLAN);
         CHECK(gives_rows || !sqlite3_column_count(real));
         CHECK((kind != SQL_QUERY && kind != SQL_CHANGE) ||
               sqlite3_stmt_readonly(real) == (kind == SQL_QUERY));
