@@ -97,3 +97,20 @@ func TestTheShellImportsAllOfACSVFileOrNothing(t *testing.T) {
 	term.With("BEGIN;\n"+command("t", many)+"SELECT count(*) FROM t;\nROLLBACK;\n").Prints("^1203\n$", "shell acme")
 	term.Prints("^3\nmade\nt\n$", "shell acme", "SELECT count(*) FROM t;\n.tables")
 }
+
+func TestTheShellImportsJustTheFileAndTheTableThatWereNamed(t *testing.T) {
+	t.Parallel()
+	s := startQuerySite(t, devcluster.Config{})
+	term, dir := s.operator(), t.TempDir()
+	for name, row := range map[string]string{"a b.csv": "1", "a  b.csv": "2", "a --b.csv": "3"} {
+		s.must(os.WriteFile(filepath.Join(dir, name), []byte("n\n"+row+"\n"), 0o600))
+	}
+	term.Prints("", "tenant create acme")
+	term.With(`.import "`+dir+`/a  b.csv" t -- a "comment"`+"\n.import '"+dir+"/a --b.csv' /* another */ t;\nSELECT n FROM t;").Prints("^2\n3\n$", "shell acme")
+	term.Fails("without a database", "shell acme", `.import "`+dir+`/a b.csv" main.t`)
+
+	term.Prints("", "tenant create d1")
+	dump := "PRAGMA defer_foreign_keys=TRUE;\nCREATE TABLE p(id INTEGER PRIMARY KEY);\nCREATE TABLE c(n REFERENCES p);\n" + strings.Repeat(`INSERT INTO "c" VALUES(NULL);`+"\n", 600)
+	term.With(dump+"-- end of dump\n"+`.import "`+dir+`/a b.csv" c`+"\n").Fails("FOREIGN KEY", "shell d1")
+	term.Prints("^600,0\n$", "shell d1", "SELECT count(*) || ',' || count(n) FROM c")
+}

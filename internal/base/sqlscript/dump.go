@@ -18,8 +18,9 @@ const (
 const failedDump = "ROLLBACK; -- due to errors"
 
 var (
-	errFailedDump = errors.New("sqlite3 couldn't read all of the database when it wrote this dump, so none of it was loaded: try `sqlite3 FILE .recover | sqlite3 new.db`, and import new.db")
-	errCutD1      = errors.New("a dump of D1 with AUTOINCREMENT has sqlite_sequence after its last table, and this one ends before that, so none of it was loaded: " +
+	errFailedDump = errors.New("the program that wrote this dump couldn't read all of the database, so none of it was loaded. " +
+		"For a tenant, use `paddock tenant export`. For a file, try `sqlite3 FILE .recover | sqlite3 new.db`, and import new.db")
+	errCutD1 = errors.New("a dump of D1 with AUTOINCREMENT has sqlite_sequence after its last table, and this one ends before that, so none of it was loaded: " +
 		"was it cut short? If it is whole, add the line `DELETE FROM sqlite_sequence WHERE 0;` at its end")
 )
 

@@ -36,3 +36,26 @@ func TrimStart(sql []byte) []byte {
 	first := t.next()
 	return sql[len(sql)-len(t.rest)-len(first):]
 }
+
+// MigrationsTable lists the migrations that a database has taken.
+const MigrationsTable = "libsql_migrations"
+
+// A dump of Paddock's says what an export would. It asks the tenant with these PRAGMAs, which SQLite ignores.
+const (
+	// DialectPragma tells the database's dialect. With an argument it declares a dump's, and vouches for that dump's list of migrations.
+	DialectPragma = "paddock_dialect"
+	// ListPragma returns the statements that make [MigrationsTable] in a dump, or none if the table will do as it is.
+	ListPragma = "paddock_migrations"
+)
+
+// DeclaredDialect returns the argument of a statement that gives [DialectPragma] one.
+func DeclaredDialect(sql []byte) (dialect string, declares bool) {
+	t, word := opening(sql)
+	if !is(word, "pragma") {
+		return "", false
+	}
+	if name, hasArgument := t.pragmaName(); !hasArgument || !is(name, DialectPragma) {
+		return "", false
+	}
+	return Unquote(string(t.next())), true
+}

@@ -2,6 +2,7 @@ package shell
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -15,7 +16,7 @@ import (
 func (s *Shell) writeDump(ctx context.Context, table string) error {
 	return s.asOne(ctx, "BEGIN TRANSACTION READONLY", func() error {
 		// A virtual table's content is in its shadow tables, whose names begin with its own.
-		objects, err := s.session.Query(ctx, `SELECT o.type, o.name, o.sql, o.rootpage = 0, coalesce(t.wr, 0)
+		objects, err := s.session.Query(ctx, `SELECT o.type, o.name, o.sql, o.rootpage = 0, coalesce(t.wr, 0), o.tbl_name
 			FROM main.sqlite_schema o LEFT JOIN pragma_table_list t ON t.schema = 'main' AND t.name = o.name AND o.type = 'table'
 			WHERE o.sql NOT NULL AND o.name NOT LIKE 'sqlite\_%' ESCAPE '\' AND (?1 COLLATE NOCASE IN ('', o.tbl_name) OR
 				t.type = 'shadow' AND rtrim(o.name, replace(o.name, '_', '')) = ?1 || '_' COLLATE NOCASE)
@@ -25,7 +26,14 @@ func (s *Shell) writeDump(ctx context.Context, table string) error {
 		} else if len(objects.Rows) == 0 && table != "" {
 			return fmt.Errorf("there is no table %.40q", table)
 		}
-		fmt.Fprintf(s.out, "%s\n%s;\n", sqliteOpening, sqltext.DumpBegin)
+		declarations, ownList, err := s.declarations(ctx, table)
+		if err != nil {
+			return err
+		}
+		if ownList {
+			objects.Rows = slices.DeleteFunc(objects.Rows, func(o client.Row) bool { return sqltext.Fold(text(o.Values[5])) == sqltext.MigrationsTable })
+		}
+		fmt.Fprintf(s.out, "%s\n%s;\n%s", sqliteOpening, sqltext.DumpBegin, declarations)
 		if err := s.dumpObjects(ctx, objects.Rows, table); err != nil {
 			fmt.Fprintln(s.out, "ROLLBACK; -- due to errors")
 			return err
@@ -35,12 +43,30 @@ func (s *Shell) writeDump(ctx context.Context, table string) error {
 	})
 }
 
+// declarations returns the lines that say what an export would of the tenant's dialect and migrations, and whether those make the list of migrations.
+func (s *Shell) declarations(ctx context.Context, only string) (lines string, ownList bool, _ error) {
+	var dialect string
+	err := s.session.QueryRow(ctx, "PRAGMA "+sqltext.DialectPragma).Scan(&dialect)
+	if errors.Is(err, client.ErrNoRows) {
+		return "", false, errors.New("the tenant's writer runs an earlier release, which can't tell a dump how it rounds or which migrations it has: use `paddock tenant export`")
+	}
+	lines = fmt.Sprintf("PRAGMA %s=%s;\n", sqltext.DialectPragma, sqltext.QuoteText(dialect))
+	if err != nil || only != "" && sqltext.Fold(only) != sqltext.MigrationsTable {
+		return lines, false, err
+	}
+	list, err := s.session.Query(ctx, "PRAGMA "+sqltext.ListPragma)
+	for _, statement := range list.Rows {
+		lines += text(statement.Values[0]) + "\n"
+	}
+	return lines, len(list.Rows) > 0, err
+}
+
 func (s *Shell) dumpObjects(ctx context.Context, objects []client.Row, only string) error {
 	declared := false
 	for _, object := range objects {
 		var kind, name, sql string
 		var virtual, withoutRowID bool
-		if err := object.Scan(&kind, &name, &sql, &virtual, &withoutRowID); err != nil {
+		if err := object.Scan(&kind, &name, &sql, &virtual, &withoutRowID, new(string)); err != nil {
 			return err
 		}
 		if kind == "table" && virtual {

@@ -25,6 +25,9 @@ func (s *Shell) importCSV(ctx context.Context, arguments string) error {
 		return errors.New("write .import FILE TABLE, with quotes around a name that has spaces. The file is CSV, and its first line names the columns")
 	}
 	path, table := sqltext.Unquote(match[1]), sqltext.Unquote(match[2])
+	if table == match[2] && strings.Contains(table, ".") {
+		return fmt.Errorf("give the table's name without a database's. If it does have a dot, put %.40s in quotes", table)
+	}
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -88,6 +91,7 @@ func (s *Shell) prepareImport(ctx context.Context, rows *csvReader, table string
 	var exists bool
 	err = s.session.QueryRow(ctx, "SELECT count(*) > 0 FROM pragma_table_info(?)", sqltext.Unquote(table)).Scan(&exists)
 	if err == nil && !exists {
+		fmt.Fprintf(s.notes, "There is no table %s, so this makes one.\n", printable(table))
 		_, err = s.session.Exec(ctx, "CREATE TABLE "+table+"("+strings.Join(names, " TEXT, ")+" TEXT)")
 	}
 	return "INSERT INTO " + table + "(" + strings.Join(names, ", ") + ") VALUES (?" + strings.Repeat(", ?", len(names)-1) + ")", len(names), err

@@ -22,7 +22,7 @@ var (
 	dumpOpening = regexp.MustCompile(`^(` + d1Opening + `|BEGIN TRANSACTION;)$`)
 	// DB Browser's either drop each table or say IF NOT EXISTS, so they load over what a tenant has.
 	dumpDrop      = regexp.MustCompile(`^DROP (TABLE|VIEW) IF EXISTS "((?:[^"]|"")*)";$`)
-	dumpStatement = regexp.MustCompile(`^(?i:CREATE\s|INSERT INTO\s|ANALYZE\b|COMMIT;|PRAGMA writable_schema\b|DELETE FROM "?sqlite_|DROP \w+ IF EXISTS ")`)
+	dumpStatement = regexp.MustCompile(`^(?i:CREATE\s|INSERT INTO\s|ANALYZE\b|COMMIT;|PRAGMA (writable_schema|` + sqltext.DialectPragma + `)\b|DELETE FROM "?sqlite_|DROP \w+ IF EXISTS ")`)
 )
 
 const (
@@ -144,7 +144,7 @@ func (s *Shell) refuseIfMigrated(ctx context.Context, dump []statement) error {
 		return nil
 	}
 	var migrated bool
-	err := s.session.QueryRow(ctx, "SELECT count(*) > 0 FROM sqlite_schema WHERE name = 'libsql_migrations'").Scan(&migrated)
+	err := s.session.QueryRow(ctx, "SELECT count(*) > 0 FROM sqlite_schema WHERE name = ?", sqltext.MigrationsTable).Scan(&migrated)
 	if migrated {
 		return errMigrated
 	}

@@ -206,12 +206,21 @@ func isLight(text string) bool {
 	return true
 }
 
-var commandComment = regexp.MustCompile(`\s(--.*|/\*.*?\*/)`)
+// commandPart finds a comment, or else a word, which may have spaces within quotes.
+var commandPart = regexp.MustCompile(`(--.*|/\*.*?\*/)|(?:"[^"]*"|'[^']*')+;?(?:\s|$)|\S+`)
 
 // wordsOf returns a command's name and arguments.
-func wordsOf(command statement) []string {
-	text := strings.TrimSpace(commandComment.ReplaceAllString(command.Text, " "))
-	return strings.Fields(strings.TrimSuffix(text, ";"))
+func wordsOf(command statement) (words []string) {
+	for _, part := range commandPart.FindAllStringSubmatch(command.Text, -1) {
+		if part[1] == "" {
+			words = append(words, strings.TrimSpace(part[0]))
+		}
+	}
+	last := len(words) - 1
+	if words[last] = strings.TrimSuffix(words[last], ";"); words[last] == "" {
+		return words[:last]
+	}
+	return words
 }
 
 // reportsFailure says whether a command is an exit with another status than 0.
@@ -239,6 +248,11 @@ func (s *Shell) command(ctx context.Context, words []string) error {
 	case ".dump":
 		return s.writeDump(ctx, sqltext.Unquote(argument))
 	case ".import":
+		if s.dump.loading() { // its rows are no part of that, so they need foreign keys on
+			if err := s.endDump(ctx); err != nil {
+				return err
+			}
+		}
 		return s.importCSV(ctx, argument)
 	case ".tables":
 		return s.list(ctx, "SELECT CAST(name AS BLOB) AS name FROM sqlite_schema WHERE type IN ('table', 'view') AND"+theirs+"ORDER BY name")

@@ -2,6 +2,7 @@ package convert
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -15,6 +16,7 @@ import (
 	"paddock/internal/base/sqlscript"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/sqlite"
+	"paddock/internal/worker/pages/sqlitefile"
 )
 
 // maxLoadedStatement is how long one statement of a dump may run. It is enough to index the largest table.
@@ -28,24 +30,78 @@ var (
 // Load runs a dump on an empty database, as sqlite3 would but only up to the first error, and returns the file's new size.
 // It refuses one that needs what Paddock lacks.
 func (v Converter) Load(ctx context.Context, dump io.Reader, file *fsutil.TempFile, size int64, how api.Import) (int64, error) {
-	size, err := v.editFile(ctx, file, size, how.MaxBytes, func(f *editedFile) error {
+	buffered := bufio.NewReaderSize(dump, openingBytes)
+	dialect, err := adoptDialect(buffered, file, how.FloatDigits)
+	if err != nil {
+		return 0, err
+	}
+	size, err = v.editFile(ctx, file, size, how.MaxBytes, func(f *editedFile) error {
 		defer f.Conn().AllowQuoted(sqlite.TextAnywhere)()
-		l := loader{editedFile: f, rewriter: sqlscript.Rewriter{IntoEmpty: true}}
-		err := l.load(bufio.NewReaderSize(awaited{dump, &f.check}, 256<<10))
+		l := loader{editedFile: f, rewriter: sqlscript.Rewriter{IntoEmpty: true}, dialect: dialect}
+		err := l.load(bufio.NewReaderSize(awaited{buffered, &f.check}, 256<<10))
 		own, _ := errors.AsType[*sqlcall.Error](err)
 		switch {
-		case err == nil, api.CodeOf(err) != "", ctx.Err() != nil:
+		case err == nil, ctx.Err() != nil:
 			return err
 		case own != nil && own.Code == "SQLITE_FULL":
 			return api.Errorf(api.TooLarge, "the dump is too large: the limit on a database's size is %d bytes", how.MaxBytes)
 		}
-		return api.Errorf(api.BadDatabase, "the dump can't be loaded: %v", explainSchema(err))
+		return asBadDump(err)
 	})
 	if err != nil {
 		return 0, err
 	}
 	// Only a new connection sees the virtual tables that the dump has declared.
-	return v.editFile(ctx, file, size, how.MaxBytes, func(f *editedFile) error { return f.refuseForeign(how.AllowMissing, false) })
+	return v.editFile(ctx, file, size, how.MaxBytes, func(f *editedFile) error {
+		if dialect == "" && how.Has == "" && !how.Branch {
+			if err := f.refuseList(); err != nil {
+				return err
+			}
+		}
+		return f.refuseForeign(how.AllowMissing, false)
+	})
+}
+
+// openingBytes hold the statements up to a dump's declaration of its dialect.
+const openingBytes = 4 << 10
+
+// adoptDialect marks the empty file with the dialect that its dump declares, and returns that declaration, or "".
+// It comes before SQLite opens the file.
+func adoptDialect(dump *bufio.Reader, file *fsutil.TempFile, floatDigits int) (string, error) {
+	opening, err := dump.Peek(openingBytes)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return "", asBadDump(err)
+	}
+	for s := range sqlscript.Read(bytes.NewReader(opening)) { // the loader reports its errors
+		declared, _ := sqltext.DeclaredDialect([]byte(s.Text))
+		if d, known := sqlitefile.DeclaredBy(declared); known {
+			header, err := headerOf(file)
+			if err == nil {
+				d.FloatDigits = cmp.Or(floatDigits, d.FloatDigits)
+				header.Settle(d, header.Stamp())
+				_, err = file.WriteAt(header[:], 0)
+			}
+			return declared, err
+		}
+	}
+	return "", nil
+}
+
+// refuseList is for a dump that has the list of migrations as its tenant stored it, which may lack what was done by hand.
+func (f *editedFile) refuseList() error {
+	found, err := f.query("SELECT 1 FROM sqlite_schema WHERE type = 'table' AND name = '%s' COLLATE NOCASE", sqltext.MigrationsTable)
+	if err != nil || len(found) == 0 {
+		return err
+	}
+	return api.Errorf(api.Conflict, "the dump has the table %s, but the database may have had more migrations than that lists. Add your migrations to this cluster if it lacks them, "+
+		"and name the last that the dump has with --has NAME. An export needs no --has, and nor does a dump by this release's `paddock shell`", sqltext.MigrationsTable)
+}
+
+func asBadDump(err error) error {
+	if api.CodeOf(err) != "" {
+		return err
+	}
+	return api.Errorf(api.BadDatabase, "the dump can't be loaded: %v", explainSchema(err))
 }
 
 // awaited is a reader for which a check gives up its core.
@@ -62,8 +118,9 @@ func (r awaited) Read(p []byte) (int, error) {
 type loader struct {
 	*editedFile
 	rewriter  sqlscript.Rewriter
-	gathering bool // rows that have no transaction, in one of its own
-	began     bool // the dump has had more than PRAGMAs
+	dialect   string // as the dump has declared it, if it has
+	gathering bool   // rows that have no transaction, in one of its own
+	began     bool   // the dump has had more than PRAGMAs
 }
 
 func (l *loader) load(dump io.Reader) error {
@@ -94,7 +151,9 @@ func (l *loader) load(dump io.Reader) error {
 func (l *loader) statement(s sqlscript.Statement) error {
 	step := sqlcall.Step{SQL: sqlcall.SQL{Text: []byte(s.Text)}, SkipRows: true}
 	kind := sqltext.Classify(step.SQL.Text)
-	switch {
+	switch declared, declares := sqltext.DeclaredDialect(step.SQL.Text); {
+	case declares && (declared != l.dialect || declared == ""):
+		return fmt.Errorf("the dialect %.80q is unknown to this release, or isn't declared at the dump's start", declared)
 	case s.IsCommand():
 		return fmt.Errorf("%.40q is a command of sqlite3, and no SQL: remove that line", s.Text)
 	case s.Unended && kind != sqltext.Commit:

@@ -161,6 +161,11 @@ func (x *executor) dispatch(kind sqltext.Kind, step *sqlcall.Step, rows sqlite.R
 			return sqlcall.Effect{}, x.conn.AlterColumn(change)
 		}
 	}
+	if kind == sqltext.Pragma {
+		if answered, err := x.answerDump(step.SQL.Text, rows); answered {
+			return sqlcall.Effect{}, err
+		}
+	}
 	if x.tx.transcript != nil && kind != sqltext.Commit && kind != sqltext.Rollback {
 		return x.record(step, rows)
 	}

@@ -249,18 +249,24 @@ func (f *Finder) Export(ctx context.Context, name string, at api.Point) (call.An
 	if err != nil {
 		return call.Answer{}, unavailable(err)
 	}
+	plan, progress := f.Plan(m.Settings.Group), migrate.Progress{}
+	if !m.Tag.Sealed() { // or else it has its list
+		if progress, err = f.progress(opening, m, plan); err != nil {
+			return call.Answer{}, unavailable(err)
+		}
+	}
 	replaying, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	db, err := m.Open(replaying)
 	if err != nil {
 		return call.Answer{}, unavailable(err)
 	}
-	content, plan := db.Snapshot(), f.Plan(m.Settings.Group)
+	content := db.Snapshot()
 	release := func() {
 		content.Release()
 		db.Close()
 	}
-	file, err := history.Export(ctx, f.Converter, content, m.Place, plan, m.Progress(plan, m.Place, api.HeldFork))
+	file, err := history.Export(ctx, f.Converter, content, m.Place, plan, progress)
 	if err != nil {
 		release()
 		return call.Answer{}, unavailable(err)

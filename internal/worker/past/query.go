@@ -27,19 +27,25 @@ func (f *Finder) Query(ctx context.Context, name string, head lease.Head, ids ma
 	if err != nil {
 		return nil, err
 	}
+	plan := f.Plan(m.Settings.Group)
+	at := m.Progress(plan, m.Place, api.HeldFork)
+	if !m.Head.Cold() && at.Level < len(plan.Steps) && !order.AnySchema { // only then can a later doubt change the answer
+		if at, err = f.progress(ctx, m, plan); err != nil {
+			return nil, err
+		}
+	}
 	content, err := m.Open(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer content.Close()
-	plan := f.Plan(m.Settings.Group)
 	db := f.Converter.Engine.Open(shareOf(name), m.Head.Tenant, content, m.Settings.EngineLimits(plan.Limits))
 	defer db.Close()
 	var fields []byte
 	err = runUnrepaired(ctx, f.Converter, db, func() error {
 		req := &engine.Request{ReadOnly: true}
 		_, err := db.FleetJob(pages.WithWait(ctx, func(bool) { req.Stalled() }), req, func(s *engine.Script) error {
-			level, exact, err := plan.LevelOfPast(func(sql string) ([][]any, error) { return s.Query(sql) }, m.Progress(plan, m.Place, api.HeldFork))
+			level, exact, err := plan.LevelOfPast(func(sql string) ([][]any, error) { return s.Query(sql) }, at)
 			if err != nil {
 				return err
 			}

@@ -191,7 +191,8 @@ func (r *read) view(ctx context.Context, key viewKey, at api.Point) (*view, erro
 		return nil, err
 	}
 	sql := r.Converter.Engine.Open(shareOf(r.name), m.Head.Tenant, db, m.Settings.EngineLimits(r.Plan(m.Settings.Group).Limits))
-	return r.views.add(key, &view{tenant: r.name, content: found, pages: db, sql: sql, basis: on})
+	m.Records = nil
+	return r.views.add(key, &view{tenant: r.name, content: found, pages: db, sql: sql, lister: lister{r.Finder, m}, basis: on})
 }
 
 // run returns the answer, or its last part if the first has left.
@@ -217,7 +218,7 @@ func (r *read) run(caller context.Context, v *view) (last []byte, _ error) {
 	err := runUnrepaired(ctx, r.Converter, v.sql, func() (err error) {
 		req := &engine.Request{
 			Body: body, Cursor: flush != nil, Flush: flush, Keep: keep, ReadOnly: true, Operator: r.grant.Source.Kind == call.AdminToken,
-			Rights: r.grant.Rights, Subject: r.grant.Subject, Clients: r.Clients, Deadline: deadline, Client: client, Log: r,
+			Rights: r.grant.Rights, Subject: r.grant.Subject, Clients: r.Clients, Deadline: deadline, Client: client, Log: r, Lister: &v.lister,
 		}
 		r.sql = req
 		last, _, err = v.sql.Serve(pages.WithWait(ctx, func(bool) { req.Stalled() }), req, room)

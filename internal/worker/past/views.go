@@ -31,6 +31,7 @@ type view struct {
 	content content
 	pages   *pages.DB
 	sql     *engine.Database
+	lister  lister
 
 	// Guarded by the table's mutex.
 	basis   basis

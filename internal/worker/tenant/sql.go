@@ -27,7 +27,7 @@ func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]
 		Body: body, Cursor: a.Op == call.Cursor, ReadOnly: a.Grant.ReadOnly, Migrated: a.settings.Migration.Level > 0,
 		Operator: a.Grant.Source.Kind == call.AdminToken, Rebuilds: a.Grant.Rebuilds, Noted: a.settings.Notes.Binding(!a.Grant.Admin),
 		Rights: a.Grant.Rights, Subject: a.Grant.Subject, Clients: a.host.cfg.Clients,
-		Deadline: a.deadline, Client: a.Client, Log: a, Horizon: a.t.tenure, Flush: flush, Borrower: a.borrower().Node,
+		Deadline: a.deadline, Client: a.Client, Log: a, Lister: a, Horizon: a.t.tenure, Flush: flush, Borrower: a.borrower().Node,
 		// A key that stands for a whole transaction would keep a conflict as its answer for good.
 		Concurrent: a.concurrentUnder(a.host.cfg.Cluster.Concurrent()) && !a.SQL.KeyedTransaction, KeyedTransaction: a.SQL.KeyedTransaction,
 	}

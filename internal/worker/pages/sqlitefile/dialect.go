@@ -32,6 +32,30 @@ const (
 	allHabits = 1<<iota - 1
 )
 
+// Declaration returns d as a dump names it. A dump has every value of every row, so the habits about defaults don't count.
+func (d Dialect) Declaration() string {
+	text := fmt.Sprintf("%d digits", d.FloatDigits)
+	if d.Habits&RoundsNearHalves != 0 {
+		text += ", rounds near halves"
+	}
+	if d.Habits&KeepsNegativeZero != 0 {
+		text += ", keeps negative zero"
+	}
+	return text
+}
+
+// DeclaredBy returns the dialect that has a [Dialect.Declaration].
+func DeclaredBy(text string) (_ Dialect, known bool) {
+	for _, digits := range []int{api.ShortFloats, api.LongFloats} {
+		for _, habits := range []Habits{0, RoundsNearHalves, KeepsNegativeZero, RoundsNearHalves | KeepsNegativeZero} {
+			if d := (Dialect{digits, habits}); d.Declaration() == text {
+				return d, true
+			}
+		}
+	}
+	return Dialect{}, false
+}
+
 // The dialect is marked in the header's suggested cache size, which SQLite needn't heed, and copies even in a VACUUM.
 // Only the magnitude counts there, and SQLite never writes a negative one. The mark is -(2000 + 100 * habits + digits).
 const (

@@ -41,11 +41,15 @@ func Listed(ctx, reading context.Context, e *engine.Engine, content *pages.Snaps
 	return edits.Over(content.Reader(reading)), err
 }
 
-// Progress returns the migrations that the content at a place has.
+// Progress returns the migrations that the content at a place has. Every copy that leaves a tenant goes by it.
+// The settings must be the latest, since an operator's word casts doubt on all that came before it.
 func (s Source) Progress(plan *migrate.Plan, place Place, why api.Hold) migrate.Progress {
 	at, txid := s.Settings.Migration, place.TXID
 	if s.Settings.Branch {
 		return migrate.OfBranch
+	}
+	if place.Tag.Time.IsZero() && at.Describes(txid) {
+		return plan.ForCopy(at, s.Head)
 	}
 	if sealed, err := settings.Read(place.Tag.Settings); place.Tag.Sealed() && err == nil && !at.Remembers(txid) {
 		at, txid = sealed.Migration, lease.TXID(0)

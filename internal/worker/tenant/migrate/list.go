@@ -9,11 +9,12 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/sqlcall"
+	"paddock/internal/base/sqltext"
 )
 
 // listTable has the steps that a database has taken, for the sake of its copies. Tools that compare
 // schemas, such as drizzle-kit, leave tables named libsql_* alone.
-const listTable = "libsql_migrations"
+const listTable = sqltext.MigrationsTable
 
 const createList = `CREATE TABLE IF NOT EXISTS ` + listTable + `(name TEXT PRIMARY KEY, applied_at TEXT NOT NULL) WITHOUT ROWID`
 
@@ -137,97 +138,4 @@ func (p *Plan) Advance(q Query, run func(sql string) error, at Progress) error {
 			"; neither a migration nor a trigger may change that table"}
 	}
 	return err
-}
-
-// Concerns says whether a copy of a tenant must say which migrations it has. In a cluster with none, a table with the
-// list's name is the tenant's own business, unless it came with a list that may yet be misread, or it is a branch.
-func (p *Plan) Concerns(at Progress) bool {
-	return len(p.Steps) > 0 || at.Level > 0 || at.pin > noRows || at == OfBranch
-}
-
-// RepairList makes the list in a copy of a tenant say what the tenant's progress does, since an import has nothing else to
-// go by. It changes nothing if the two agree, or if the list can't be read: an import then takes no step.
-func (p *Plan) RepairList(q Query, at Progress) error {
-	if !p.Concerns(at) {
-		return nil
-	}
-	tables, err := q.tables()
-	var listed set
-	if err == nil {
-		listed, err = q.listed()
-	}
-	if err == nil {
-		at, err = p.Locate(q, at)
-	}
-	if err == nil && len(p.Steps) > 0 && at.unspoken() { // which only its writer can tell
-		var e evidence
-		e, err = p.readEvidence(q, at.Standing)
-		at.unsure = at.unsure || !e.none && p.sign(e, at.origin == blank) != ""
-	}
-	if _, spoilt := errors.AsType[*sqlcall.Error](err); spoilt {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	names := p.names(at.Standing)
-	beyond := at.Level > len(p.Steps) // a backup's plan may be older than its tenants
-	if at.hold == api.HeldAstray {
-		names, beyond = nil, true
-	}
-	altered := at.altered(listed)
-	switch s := at.remembered(); {
-	case len(names) == 0 && len(tables) == 0 && !beyond: // an empty file says enough
-	case beyond || altered || s.unsure || s.unvouched:
-		names = append(names, unsureRow)
-	case len(names) == 0 && len(p.Steps) > 0:
-		names = append(names, p.beforeRow())
-	}
-	if at.hold != api.HeldAstray {
-		names = slices.Concat(names, p.versionTagRows(at), p.digestRows(at.Standing))
-	}
-	mayList := beyond || len(p.Steps) == 0 || at.basis == byList && !altered
-	if names = p.marked(names); len(names) > 0 && foreign(listed, p.Group) != "" {
-		mayList = false
-	}
-	if len(unlisted(names, listed)) == 0 && (mayList || len(listed) == len(names)) {
-		return nil
-	}
-	return q.rewriteList(names, mayList)
-}
-
-// rewriteList makes a new list of the names, and of the old one's other rows if they are to be kept. The old table
-// is never written, since it may have triggers.
-func (q Query) rewriteList(names []string, keepOthers bool) error {
-	taken, err := q.keys(`type`, `sqlite_schema WHERE lower(name) = '`+listTable+`' AND type <> 'trigger'`)
-	switch {
-	case err != nil:
-		return err
-	case len(taken) == 0:
-		return q.enlist(names)
-	case !taken["table"]:
-		return nil
-	}
-	dates, err := q.keys(`name`, `pragma_table_info('`+listTable+`')`)
-	date, kept := "NULL", "name IN ('"+strings.Join(names, "', '")+"')"
-	if dates["applied_at"] {
-		date = "applied_at"
-	}
-	if keepOthers {
-		kept = "name IS NOT NULL"
-	}
-	for _, sql := range []string{
-		`PRAGMA foreign_keys = OFF`,
-		`CREATE TEMP TABLE kept AS SELECT CAST(name AS TEXT), coalesce(` + date + `, datetime()) FROM main.` + listTable + ` WHERE ` + kept,
-		`DROP TABLE main.` + listTable,
-		createList,
-		`INSERT OR IGNORE INTO ` + listTable + ` SELECT * FROM temp.kept`,
-	} {
-		if err == nil {
-			_, err = q(sql)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return q.enlist(names)
 }

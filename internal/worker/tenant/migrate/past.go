@@ -11,6 +11,12 @@ import (
 // Remembers says whether the timeline still has the standing at a txid.
 func (at Progress) Remembers(txid lease.TXID) bool { return len(upTo(at.past.entries(), txid)) > 0 }
 
+// Describes says whether the standing hasn't changed since a txid.
+func (at Progress) Describes(txid lease.TXID) bool {
+	entries := at.past.entries()
+	return entries[len(entries)-1].from <= txid
+}
+
 // AddedBy returns how many of the first steps there were at a time.
 func (p *Plan) AddedBy(when time.Time) (steps int) {
 	for steps < len(p.Steps) && !p.Steps[steps].Added.After(when) {
