@@ -35,3 +35,22 @@ What is unreadable goes the way of what is lost, so no new mechanism copies it a
 - That it was enough to add refusals to `ruined`. A policy that denied reads for a minute would then have let a tip drop a deleted tenant's copy with no aside.
 - That a run could build on nothing if the latest snapshot's own object is archived. Only that object says whose backups the place holds, so the run refuses.
 - That a run's own files need no check. It judges small ones from memory, so a place that takes writes and refuses reads passed. It now reads back a byte of each.
+
+## Every run tries every object
+
+The sample, and the runs that read only what had changed, let [a run exit with 0 for a snapshot that couldn't be restored](bugs/large-backup-succeeds-though-it-cannot-restore.md).
+An exit status is what a script goes by, so it now rests on no sample. Nor does a prune, which deletes the earlier snapshots.
+
+| Option | Why not |
+|---|---|
+| List the place in each run, and keep the sample | One refused object among millions would still pass |
+| Try only the objects that the snapshot needs | A snapshot has its tenants' history, so that is nearly all of them |
+| Try every object for a follower's hourly snapshots too | It would cost Tallybook the $11,500 a month above, and the follower's lag would suffer each hour. Nobody gets an exit status from those |
+| **Every run, every prune, and a follower's first snapshot of each day try every object** | Chosen |
+
+**The cost.** A run makes one read of a byte for each object, one listing for a thousand, and reads the whole index. One that found no change used to make none of those.
+`BenchmarkTryingAnObject` gave 97,000 objects a second for a cached directory, and 2,600 for SeaweedFS on the same busy machine. Nothing ran on Amazon.
+There, 512 reads at once of 20 ms each would allow 25,000 a second. Tallybook's 40 million objects would then take 27 minutes and $16 for a run, and its follower's daily snapshot and prune about $1,000 a month.
+So a cluster of that size that wants a backup every few minutes needs `--follow`.
+
+A probe now returns the object's size, which costs nothing more, so a file that was cut short counts as lost. Damage inside a file still needs `backup check`.

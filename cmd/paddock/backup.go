@@ -90,8 +90,8 @@ func (conn *connection) backupRun() *cobra.Command {
 		Long: `Add a snapshot that has every commit acknowledged before the command began, with the tenants' history.
 It copies only what the place lacks, and wakes no tenant. It also prunes the snapshots of earlier days.
 
-A full pass looks at every tenant, and for objects that the place has lost or archived. In a place of over 10,000 objects and tenants,
-only about one run a day makes one, and the others look only at what has changed.
+Each run tries every object in the place, and copies again what is lost, archived or refused. A full pass also looks at every tenant.
+In a place of over 10,000 objects and tenants, only about one run a day makes one, and the others look only at the tenants that have changed.
 
 With --follow it keeps the place within seconds of the cluster, until it is stopped, and adds a snapshot every hour.`,
 		Example: `  paddock backup run /mnt/backups
@@ -171,7 +171,7 @@ func (j backupJob) once(ctx context.Context, snapshot snapshotter) error {
 	} else if err == nil {
 		lastFull := ""
 		if !r.LastFull.IsZero() {
-			lastFull = fmt.Sprintf(" The last full pass, which looks for lost and archived objects, was at %s.", r.LastFull.Format(time.RFC3339))
+			lastFull = fmt.Sprintf(" The last full pass, which looks at every tenant, was at %s.", r.LastFull.Format(time.RFC3339))
 		}
 		err = j.conn.printLine(j.cmd, r, "Snapshot %s has %d tenants. It read %d, and copied %s in %.1f s.%s", r.Snapshot, r.Tenants, r.Changed, bytesText(r.CopiedBytes), r.Seconds, lastFull)
 	}

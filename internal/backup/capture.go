@@ -34,7 +34,7 @@ type copier struct {
 	budget    budget
 	auditor   *auditor
 	keys      keyCopier
-	present   keySet // what the place had at the start; nil takes it to have all that its entries name
+	present   holdings // what the place had at the start; nil takes it to have all that its entries name
 	templates templateSet
 	// described says how recent the place's copies are. It has the cluster as of them, since a tenant's group may be deleted with it.
 	described Snapshot
@@ -52,7 +52,7 @@ func (c *copier) lost(key string) bool { return c.present != nil && !c.present.h
 
 // stillThere returns those of an earlier entry's files that the place has.
 func (c *copier) stillThere(was entry) []file {
-	return slices.DeleteFunc(slices.Clone(was.Files), func(f file) bool { return c.lost(was.fileKey(f)) })
+	return slices.DeleteFunc(slices.Clone(was.Files), func(f file) bool { return c.present != nil && !c.present.hasFile(was, f) })
 }
 
 // blame returns nil if a capture has failed through its tenant's own fault. Otherwise no other would fare better.

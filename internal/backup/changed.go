@@ -19,8 +19,8 @@ import (
 	"paddock/internal/worker/tenant/deleted"
 )
 
-// A full pass lists the whole place and all the cluster's tenants. This file has the other kind, which reads only the
-// tenants that the cluster says may have changed, and the parts of the index that have those. Any doubt means a full pass.
+// Every run tries all the place's objects. A full pass also lists all the cluster's tenants. This file has the other kind, which reads only
+// the tenants that the cluster says may have changed, and rewrites only the parts of the index that have those. Any doubt means a full pass.
 
 // fullEvery is under a day, so that a nightly backup is always a full pass.
 const fullEvery = 20 * time.Hour
@@ -99,6 +99,23 @@ func (c *Cluster) heads(ctx context.Context, names []string) iter.Seq2[[]api.Sto
 
 // errNeedsFull means that the place has lost something.
 var errNeedsFull = errors.New("part of the last snapshot can't be read")
+
+// checkInherited fails unless the place has all that the run may take over unread, from its base or from an interrupted run.
+func (p *pass) checkInherited(ctx context.Context, base *Snapshot, progress index) error {
+	tenants := base.Tenants
+	if progress != nil {
+		tenants = progress
+	}
+	for _, x := range []index{tenants, base.Templates, base.Kept} {
+		if len(p.remaining(x)) < len(x) {
+			return errNeedsFull
+		}
+		if err := p.present.hasAll(x.entries(ctx, p.place)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // partsAtOnce bounds the parts that are in memory.
 var partsAtOnce = 128

@@ -71,14 +71,14 @@ func TestSnapshotsOfOnlyWhatHasChangedRestoreExactly(t *testing.T) {
 			l.ahead.Add(int64(fullEvery))
 			l.loseInPlace()
 		}
-		return []func(){backUp, backUp, l.interrupt, l.overlap, l.miss, l.loseInStorage, loseInPlace}
+		return []func(){backUp, backUp, l.interrupt, l.overlap, l.miss, l.loseInStorage, loseInPlace, l.loseInPlace}
 	})
 	if partial < 16 {
 		t.Errorf("only %d runs were no full passes", partial)
 	}
 }
 
-// A watchedPlace counts the calls about what snapshots lead to.
+// A watchedPlace counts the reads of what snapshots lead to.
 type watchedPlace struct {
 	Place
 	calls atomic.Int64
@@ -100,12 +100,7 @@ func (p *watchedPlace) ReadAt(ctx context.Context, key string, offset int64, dst
 	return p.Place.ReadAt(ctx, key, offset, dst)
 }
 
-func (p *watchedPlace) List(ctx context.Context, folder string, visit func(string, Tier) error) error {
-	p.note(folder)
-	return p.Place.List(ctx, folder, visit)
-}
-
-func TestARunCostsWhatHasChangedAndAFullPassReadsNoHeadTwice(t *testing.T) {
+func TestARunReadsOnlyTheIndexAndWhatHasChangedAndAFullPassReadsNoHeadTwice(t *testing.T) {
 	asIfLarge(t)
 	r, names := newRig(t), someNames(60)
 	heads, place := r.onS3(), &watchedPlace{Place: r.place}
@@ -122,10 +117,11 @@ func TestARunCostsWhatHasChangedAndAFullPassReadsNoHeadTwice(t *testing.T) {
 		}
 		r.must(r.holds(result.Snapshot, r.tenants))
 	}
-	costs("no change", false, 0, 0)
+	index := int64(len(r.place.keys(partsFolder)))
+	costs("no change", false, 0, index)
 	r.touch(names[7], "zzz")
 	r.remove(names[8]) // which ends a part
-	costs("three changes", false, 3, 25)
+	costs("three changes", false, 3, index+15)
 	if last := r.mustRun().LastFull; last.Format(idLayout) != first.Snapshot {
 		t.Errorf("the last full pass is said to have been at %v, and made %s", last, first.Snapshot)
 	}

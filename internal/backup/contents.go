@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"paddock/internal/base/parallel"
@@ -21,39 +22,65 @@ import (
 // This file finds out which objects a place gives at once. A listing shows an object's class, but not that its key is
 // disabled or that a policy denies it. Only a read shows those. journal/unreadable-backups.md has the prices.
 
-// probedAtMost bounds the reads of objects whose class gives no cause for doubt, for as long as none of them is refused.
-var probedAtMost = 100_000
+// sampled is how many of the objects whose class gives no cause for doubt are read by [sampleContents].
+var sampled = 100_000
 
-const probesAtOnce, foldersAtOnce = 128, 64
-
-// probe reads an object's first byte.
-func probe(ctx context.Context, place Place, key string) error {
-	return place.ReadAt(ctx, key, 0, make([]byte, 1))
-}
+const probesAtOnce, foldersAtOnce = 512, 64
 
 // putReadable fails for a place that takes an object but won't give it back.
 func putReadable(ctx context.Context, place Place, key string, data []byte) error {
 	if err := place.Put(ctx, key, data); err != nil {
 		return err
 	}
-	if err := probe(ctx, place, key); errors.Is(err, s3.ErrRefused) {
+	size, err := place.Probe(ctx, key)
+	if err == nil && size != int64(len(data)) {
+		err = fmt.Errorf("%s has %d bytes, and not %d", key, size, len(data))
+	}
+	if err != nil {
 		return fmt.Errorf("the place won't give back what it has just taken: %w", err)
 	}
-	return ctx.Err()
+	return nil
 }
 
-// contents returns the layers, parts and files that a place has, and gives at once. If it has over [probedAtMost] online
-// objects, that many are drawn at random to speak for the others, and one refusal has them all read.
-func contents(ctx context.Context, place Place, log *slog.Logger) (keySet, error) {
-	in, err := takeInventory(ctx, place, probedAtMost)
-	if err == nil && in.refusesOnline && in.online > probedAtMost {
-		in, err = takeInventory(ctx, place, math.MaxInt)
+// holdings has the sizes of the objects that a place gives at once. It goes by their keys' hashes, since there may be tens of millions.
+type holdings map[uint64]int64
+
+// unprobed is the size of an object that was only listed.
+const unprobed = -1
+
+func (h holdings) has(key string) bool {
+	_, ok := h[xxh3.HashString(key)]
+	return ok
+}
+
+// hasFile is false for one that has been cut short.
+func (h holdings) hasFile(e entry, f file) bool {
+	size, ok := h[xxh3.HashString(e.fileKey(f))]
+	return ok && (size == f.Size || size == unprobed)
+}
+
+// contents returns the layers, parts and files that a place has, and gives at once. It reads a byte of each.
+func contents(ctx context.Context, place Place, log *slog.Logger) (holdings, error) {
+	in, err := takeInventory(ctx, place, math.MaxInt)
+	return in.report(log), err
+}
+
+// sampleContents is [contents], but lets a random [sampled] online objects speak for the others, unless one of them is refused.
+// So it may be wrong, and neither an exit status nor a deletion may rest on it.
+func sampleContents(ctx context.Context, place Place, log *slog.Logger) (holdings, error) {
+	in, err := takeInventory(ctx, place, sampled)
+	if err == nil && in.refusesOnline && in.online > sampled {
+		return contents(ctx, place, log)
 	}
-	if err == nil && in.unreadable > 0 {
+	return in.report(log), err
+}
+
+func (in *inventory) report(log *slog.Logger) holdings {
+	if in.unreadable > 0 {
 		log.Warn("the place has objects that can't be read at once, so earlier snapshots may not restore. Those that are needed are copied again. "+
 			"Remove any lifecycle rule that archives them, and keep the bucket's old keys enabled", "objects", in.unreadable, "first", in.cause)
 	}
-	return in.readable, err
+	return in.readable
 }
 
 // listedAlone is how many objects the folder of files may have, to be listed in one piece.
@@ -96,7 +123,7 @@ type inventory struct {
 	online int // objects that were listed as such
 
 	mu            sync.Mutex
-	readable      keySet
+	readable      holdings
 	unreadable    int
 	cause         error // of the first of those
 	refusesOnline bool
@@ -106,11 +133,14 @@ var errArchived = errors.New("its storage class is GLACIER or DEEP_ARCHIVE")
 
 // takeInventory probes each object of an unknown tier, and a uniform sample of the online ones.
 func takeInventory(ctx context.Context, place Place, sampleSize int) (*inventory, error) {
-	in := &inventory{readable: keySet{}}
+	in := &inventory{readable: holdings{}}
 	probing, ctx := errgroup.WithContext(ctx)
 	probing.SetLimit(probesAtOnce)
 	start := func(key string, tier Tier) {
-		probing.Go(func() error { return in.note(key, tier, probe(ctx, place, key)) })
+		probing.Go(func() error {
+			size, err := place.Probe(ctx, key)
+			return in.note(key, tier, size, err)
+		})
 	}
 	var sample []string
 	var err error
@@ -118,7 +148,7 @@ func takeInventory(ctx context.Context, place Place, sampleSize int) (*inventory
 		err = cmp.Or(err, listAll(ctx, place, folder, func(key string, tier Tier) error {
 			switch {
 			case tier == s3.Archived:
-				return in.note(key, tier, fmt.Errorf("%s: %w", key, errArchived))
+				return in.note(key, tier, 0, fmt.Errorf("%s: %w", key, errArchived))
 			case tier == s3.Unknown || sampleSize == math.MaxInt:
 				start(key, tier)
 			case in.online < sampleSize:
@@ -129,7 +159,7 @@ func takeInventory(ctx context.Context, place Place, sampleSize int) (*inventory
 					i := rand.N(sampleSize)
 					key, sample[i] = sample[i], key
 				}
-				return cmp.Or(in.note(key, tier, nil), ctx.Err())
+				return cmp.Or(in.note(key, tier, unprobed, nil), ctx.Err())
 			}
 			return ctx.Err()
 		}))
@@ -142,12 +172,12 @@ func takeInventory(ctx context.Context, place Place, sampleSize int) (*inventory
 }
 
 // note takes the result of reading an object, and returns any error that says nothing about that object.
-func (in *inventory) note(key string, tier Tier, err error) error {
+func (in *inventory) note(key string, tier Tier, size int64, err error) error {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	switch {
 	case err == nil:
-		in.readable.add(key)
+		in.readable[xxh3.HashString(key)] = size
 	case errors.Is(err, s3.ErrRefused) || errors.Is(err, errArchived):
 		in.unreadable++
 		in.cause, in.refusesOnline = cmp.Or(in.cause, err), in.refusesOnline || tier == s3.Online

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"paddock/api"
+	"paddock/internal/base/parallel"
 	"paddock/internal/storage/s3"
 	"paddock/internal/storage/s3/s3test"
 	"paddock/internal/worker/pages"
@@ -120,10 +122,100 @@ func TestNothingIsPrunedOrGivenUpWhileTheLatestSnapshotIsArchived(t *testing.T) 
 	}
 }
 
+// sampleNone stands for a place so large that a sample misses the one object that is spoilt.
+func sampleNone(t *testing.T) {
+	usual := sampled
+	t.Cleanup(func() { sampled = usual })
+	sampled = 0
+}
+
+// spoilings are the ways in which one of a place's objects may stop being of use, short of damage to its bytes.
+func spoilings(r *rig, bucket *s3test.Mock) map[string]func(key string) {
+	keepOnly := func(size int) func(string) {
+		return func(key string) {
+			data, err := r.used.Get(r.Context(), key)
+			r.must(errors.Join(err, r.used.Put(r.Context(), key, data[:size])))
+		}
+	}
+	return map[string]func(string){
+		"lost":      func(key string) { r.must(r.used.Delete(r.Context(), key)) },
+		"emptied":   keepOnly(0),
+		"cut short": keepOnly(10),
+		"archived":  func(key string) { bucket.Set(key, glacier) },
+		"refused":   func(key string) { bucket.Set(key, disabledKey) },
+	}
+}
+
+// neededFile returns the key of one that the newest snapshot has of a name.
+func (r *rig) neededFile(name string) string {
+	s, err := Load(r.Context(), r.used, "")
+	r.must(err)
+	e, err := s.find(r.Context(), r.used, name)
+	r.must(err)
+	return e.fileKey(e.Files[len(e.Files)-1])
+}
+
+func TestEveryRunToALargePlaceMakesASnapshotThatRestores(t *testing.T) {
+	asIfLarge(t)
+	sampleNone(t)
+	r, bucket := newRigOnBucket(t)
+	r.touch("idle", "busy")
+	r.mustRun()
+	for how, spoil := range spoilings(r, bucket) {
+		if r.mustRun().LastFull.IsZero() {
+			t.Fatal("a run to a sound place is a full pass")
+		}
+		spoil(r.neededFile("idle"))
+		r.touch("busy")
+		if err := r.holds(r.mustRun().Snapshot, r.tenants); err != nil {
+			t.Errorf("after a file was %s: %v", how, err)
+		}
+	}
+}
+
+func TestEveryRunBesideAFollowerMakesASnapshotThatRestores(t *testing.T) {
+	sampleNone(t)
+	r, bucket := newRigOnBucket(t)
+	c := chaseOn(r, 0)
+	c.withColdAndOpen()
+	c.snapshotAfterRepair()
+	for _, how := range []string{"cut short", "refused"} {
+		spoilings(r, bucket)[how](r.neededFile("cold"))
+		c.snapshotAfterRepair()
+		if err := c.holds("", c.tenants); err != nil {
+			t.Errorf("after a file was %s: %v", how, err)
+		}
+	}
+}
+
+// BenchmarkTryingAnObject gives the cost of a run for each object in a large place.
+func BenchmarkTryingAnObject(b *testing.B) {
+	const objects = 20_000
+	for kind, location := range map[string]func() string{
+		"directory": b.TempDir,
+		"bucket":    func() string { return s3test.Location(s3test.Start(b), "place") },
+	} {
+		place, err := OpenPlace(b.Context(), location())
+		if err == nil {
+			err = parallel.Times(b.Context(), 64, objects, func(ctx context.Context, i int) error {
+				return place.Put(ctx, fmt.Sprintf("%s/%02x/%d", filesFolder, i%256, i), []byte("content"))
+			})
+		}
+		b.Run(kind, func(b *testing.B) {
+			for b.Loop() {
+				if present, failure := contents(b.Context(), place, slog.Default()); len(present) != objects {
+					b.Fatal(len(present), err, failure)
+				}
+			}
+			b.ReportMetric(float64(b.N*objects)/b.Elapsed().Seconds(), "objects/s")
+		})
+	}
+}
+
 func TestALargePlaceIsSampledUntilOneObjectIsRefused(t *testing.T) {
-	usual := probedAtMost
-	t.Cleanup(func() { probedAtMost = usual })
-	probedAtMost = 10
+	usual := sampled
+	t.Cleanup(func() { sampled = usual })
+	sampled = 10
 	r, bucket := newRigOnBucket(t)
 	for i := range 100 {
 		r.must(r.used.Put(t.Context(), fmt.Sprintf("%s/%02d", filesFolder, i), []byte{1}))
@@ -131,7 +223,7 @@ func TestALargePlaceIsSampledUntilOneObjectIsRefused(t *testing.T) {
 	expect := func(readable, reads int) {
 		t.Helper()
 		before := bucket.Reads()
-		present, err := contents(t.Context(), r.used, slog.New(slog.DiscardHandler))
+		present, err := sampleContents(t.Context(), r.used, slog.New(slog.DiscardHandler))
 		if err != nil || len(present) != readable || bucket.Reads()-before != reads {
 			t.Errorf("%d objects are readable after %d reads, and not %d after %d: %v", len(present), bucket.Reads()-before, readable, reads, err)
 		}

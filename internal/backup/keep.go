@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"paddock/api"
@@ -25,21 +26,21 @@ var (
 )
 
 // Keep adds a snapshot of what followers have copied, once that has every commit that was acknowledged before the call.
-// It waits for any that aren't running.
+// It waits for any that aren't running. It is for a follower's own frequent snapshots, so only the first of each day tries every object.
 func Keep(ctx context.Context, cluster *Cluster, place Place, log *slog.Logger) (Result, error) {
 	for {
 		source, err := cluster.describe(ctx, "follow/cluster")
 		if err != nil {
 			return Result{}, err
 		}
-		result, err := keep(ctx, cluster, place, source, log)
+		result, err := keep(ctx, cluster, place, source, false, log)
 		if !errors.Is(err, errUnfollowed) && !errors.Is(err, errPartly) || !ctxtime.Sleep(ctx, batchEvery) {
 			return result, err
 		}
 	}
 }
 
-func keep(ctx context.Context, cluster *Cluster, place Place, source api.StoredCluster, log *slog.Logger) (Result, error) {
+func keep(ctx context.Context, cluster *Cluster, place Place, source api.StoredCluster, thorough bool, log *slog.Logger) (Result, error) {
 	start, said := time.Now(), time.Now()
 	var wanted time.Time
 	for range keepPolls.Tries(ctx) {
@@ -65,6 +66,10 @@ func keep(ctx context.Context, cluster *Cluster, place Place, source api.StoredC
 			continue
 		}
 		s.ID = idAfter(found.lastID(), s.Time)
+		inspect := contents
+		if !thorough && slices.ContainsFunc(found.ids, func(id string) bool { return dayOf(id) == dayOf(s.ID) }) {
+			inspect = sampleContents
+		}
 		if err := copyKeptBeside(ctx, cluster, place, &s, log); err != nil {
 			return Result{}, err
 		}
@@ -72,7 +77,7 @@ func keep(ctx context.Context, cluster *Cluster, place Place, source api.StoredC
 		if err := save(ctx, place, snapshotKey(s.ID), s); err != nil {
 			return Result{}, err
 		}
-		whole, err := isWhole(ctx, place, &s, found.newest.Cut(), log)
+		whole, err := isWhole(ctx, place, &s, found.newest.Cut(), inspect, log)
 		if whole {
 			return conclude(ctx, cluster, place, &s, Result{Followed: true, Gaps: s.followedGaps(), Seconds: time.Since(start).Seconds()}, api.BackupNote{Time: s.Time})
 		}
@@ -83,15 +88,27 @@ func keep(ctx context.Context, cluster *Cluster, place Place, source api.StoredC
 	return Result{}, ctx.Err()
 }
 
+func dayOf(id string) string {
+	day, _, _ := strings.Cut(id, "T")
+	return day
+}
+
+// An inspection is [contents] or [sampleContents].
+type inspection = func(context.Context, Place, *slog.Logger) (holdings, error)
+
 // isWhole says whether the place has all of a snapshot that was just made of a cut. If it has lost anything, followers copy that again.
-func isWhole(ctx context.Context, place Place, s *Snapshot, of Cut, log *slog.Logger) (bool, error) {
+func isWhole(ctx context.Context, place Place, s *Snapshot, of Cut, inspect inspection, log *slog.Logger) (bool, error) {
 	_, err := of.load(ctx, place) // as for a hold
+	var present holdings
+	if err == nil {
+		present, err = inspect(ctx, place, log)
+	}
 	var losses map[*tip]error
 	if err == nil {
-		losses, err = ruinedTips(ctx, place, s, log)
+		losses, err = ruinedTips(ctx, place, s, present)
 	}
-	if len(losses) > 0 { // a prune takes the snapshot before its files
-		_, err = place.Get(ctx, snapshotKey(s.ID))
+	if err == nil { // a prune takes the snapshot before its files
+		_, err = place.Probe(ctx, snapshotKey(s.ID))
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil

@@ -31,6 +31,8 @@ type Place interface {
 	Get(ctx context.Context, key string) ([]byte, error)
 	// ReadAt fills dst from an object, starting at offset. It fails as Get does.
 	ReadAt(ctx context.Context, key string, offset int64, dst []byte) error
+	// Probe reads an object's first byte, and returns its size. It fails as ReadAt does.
+	Probe(ctx context.Context, key string) (size int64, _ error)
 	// Delete returns once no power cut can bring the object back.
 	Delete(ctx context.Context, key string) error
 	// List shows objects that can't be read too.
@@ -119,6 +121,14 @@ func (d *directory) ReadAt(_ context.Context, key string, offset int64, dst []by
 		return fmt.Errorf("it %w: it ends too soon", errDamaged)
 	}
 	return readError(err)
+}
+
+func (d *directory) Probe(ctx context.Context, key string) (int64, error) {
+	info, err := os.Stat(filepath.Join(d.root, key))
+	if err != nil {
+		return 0, readError(err)
+	}
+	return info.Size(), d.ReadAt(ctx, key, 0, make([]byte, 1))
 }
 
 func (d *directory) Delete(_ context.Context, key string) error {

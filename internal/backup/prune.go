@@ -190,10 +190,11 @@ func (v survey) isOldTip(key string) bool {
 }
 
 type pruning struct {
-	place           Place
-	present, needed keySet
-	latest          string // the id of the last snapshot, when the pruning began
-	newest          *Snapshot
+	place   Place
+	present holdings
+	needed  keySet
+	latest  string // the id of the last snapshot, when the pruning began
+	newest  *Snapshot
 	Pruned
 
 	mu      sync.Mutex // for needed and blocked, while asides are read
@@ -344,7 +345,7 @@ func (p *pruning) needFiles(all pieces, whole bool) error {
 			return err
 		}
 		for _, f := range e.Files {
-			if p.spare(e.fileKey(f)); whole && !p.present.has(e.fileKey(f)) {
+			if p.spare(e.fileKey(f)); whole && !p.present.hasFile(e, f) {
 				return fmt.Errorf("%w: it has lost a file of %s", errNotWhole, e.Name)
 			}
 		}

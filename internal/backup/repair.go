@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"iter"
-	"log/slog"
 	"slices"
 	"time"
 
@@ -24,14 +23,14 @@ func destroyed(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged) || errors.Is(err, s3.ErrShort)
 }
 
-// hasAll fails unless the entries can be read, and the set has their files.
-func (s keySet) hasAll(all ...iter.Seq2[entry, error]) error {
+// hasAll fails unless the entries can be read, and the place has their files.
+func (h holdings) hasAll(all ...iter.Seq2[entry, error]) error {
 	for _, some := range all {
 		for e, err := range some {
 			if err != nil {
 				return err
 			}
-			if i := slices.IndexFunc(e.Files, func(f file) bool { return !s.has(e.fileKey(f)) }); i >= 0 {
+			if i := slices.IndexFunc(e.Files, func(f file) bool { return !h.hasFile(e, f) }); i >= 0 {
 				return fmt.Errorf("%s, of %s: %w", e.fileKey(e.Files[i]), e.Name, fs.ErrNotExist)
 			}
 		}
@@ -42,9 +41,9 @@ func (s keySet) hasAll(all ...iter.Seq2[entry, error]) error {
 // filesIn returns those of the entry's files that the place has.
 func (e entry) filesIn(ctx context.Context, place Place) (left []file, _ error) {
 	for _, f := range e.Files {
-		if err := probe(ctx, place, e.fileKey(f)); err == nil {
+		if size, err := place.Probe(ctx, e.fileKey(f)); err == nil && size == f.Size {
 			left = append(left, f)
-		} else if !ruined(err) {
+		} else if err != nil && !ruined(err) {
 			return nil, err
 		}
 	}
@@ -53,11 +52,7 @@ func (e entry) filesIn(ctx context.Context, place Place) (left []file, _ error) 
 
 // ruinedTips returns those of a snapshot's tips that lead to anything lost, each with the reason. It passes over the
 // tenants whose files a follower is about to look for.
-func ruinedTips(ctx context.Context, place Place, s *Snapshot, log *slog.Logger) (map[*tip]error, error) {
-	present, err := contents(ctx, place, log)
-	if err != nil {
-		return nil, err
-	}
+func ruinedTips(ctx context.Context, place Place, s *Snapshot, present holdings) (map[*tip]error, error) {
 	found := map[*tip]error{}
 	for _, t := range s.Tips {
 		own := filter(merge((&source{place: place}).layers(ctx, t.Layers, "")), func(p piece) bool {

@@ -74,6 +74,11 @@ func (p *memoryPlace) ReadAt(ctx context.Context, key string, offset int64, dst 
 	return err
 }
 
+func (p *memoryPlace) Probe(ctx context.Context, key string) (int64, error) {
+	data, err := p.Get(ctx, key)
+	return int64(len(data)), err
+}
+
 func (p *memoryPlace) Delete(_ context.Context, key string) error {
 	p.objects.Delete(key)
 	return nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net/url"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"paddock/api"
@@ -93,6 +95,30 @@ func (b Bucket) Get(ctx context.Context, key string) ([]byte, error) {
 // ReadAt fills dst from an object, and fails as Get does.
 func (b Bucket) ReadAt(ctx context.Context, key string, offset int64, dst []byte) error {
 	return readError(key, b.s.getRange(ctx, key, offset, dst))
+}
+
+// Probe reads an object's first byte, and returns its size. It fails as Get does.
+func (b Bucket) Probe(ctx context.Context, key string) (size int64, _ error) {
+	err := b.s.retry(ctx, 0, func(ctx context.Context) error {
+		out, err := b.s.client.GetObject(ctx, &s3.GetObjectInput{Bucket: b.s.bucket, Key: b.s.key(key), Range: aws.String("bytes=0-0")})
+		if err != nil {
+			return err
+		}
+		defer out.Body.Close()
+		if _, err = fmt.Sscanf(aws.ToString(out.ContentRange), "bytes 0-0/%d", &size); err == nil {
+			_, err = io.Copy(io.Discard, out.Body)
+		} else if out.ContentLength != nil && *out.ContentLength == 0 { // some servers give an empty object whole
+			return ErrShort
+		}
+		if err != nil {
+			return fmt.Errorf("%w: %w", errBadReply, err)
+		}
+		return nil
+	})
+	if code(err) == "InvalidRange" {
+		err = ErrShort
+	}
+	return size, readError(key, err)
 }
 
 // Delete removes an object. A bucket with versioning keeps its versions.
