@@ -15,7 +15,7 @@ import (
 type driverConn struct {
 	session *Session
 	tx      *Tx  // nil outside a transaction that BeginTx began
-	altered bool // a script has failed, perhaps before it could set its PRAGMAs back
+	altered bool // it may have kept a PRAGMA: see [driverConn.notePragma]
 }
 
 var (
@@ -50,16 +50,23 @@ func (c *driverConn) Close() error {
 func (c *driverConn) ExecContext(ctx context.Context, query string, args []driver.NamedValue) (driver.Result, error) {
 	if len(args) == 0 && isScript(query) {
 		err := c.runner().Script(ctx, query)
-		c.altered = c.altered || err != nil && hasPragma([]byte(query))
+		c.notePragma(query, err != nil)
 		return driver.ResultNoRows, c.refuseOpen(ctx, err)
 	}
 	result, err := c.runner().Exec(ctx, query, arguments(args)...)
+	c.notePragma(query, false)
 	return driverResult{result}, c.refuseOpen(ctx, err)
 }
 
 func (c *driverConn) QueryContext(ctx context.Context, query string, args []driver.NamedValue) (driver.Rows, error) {
 	result, err := c.runner().Query(ctx, query, arguments(args)...)
+	c.notePragma(query, false)
 	return &driverRows{of: result}, c.refuseOpen(ctx, err)
+}
+
+// notePragma follows each call. The writer has a call set its PRAGMAs back, unless that is in a transaction, or is a script that fails.
+func (c *driverConn) notePragma(query string, cutShort bool) {
+	c.altered = c.altered || (c.tx != nil || cutShort) && hasPragma([]byte(query))
 }
 
 var errLeftOpen = errors.New("the call left a transaction open, which was rolled back, since a pool may send the next call on another connection: use BeginTx")

@@ -31,14 +31,17 @@ type runner struct {
 	run func(ctx context.Context, request []byte) (r *hrana.Reply, txid uint64, err error)
 	// lazy, if set, is the session of a transaction that begins with its first statement.
 	lazy *Session
-	// Within a [Tx], no statement may follow one that ends it. If that has a key, no statement may commit it.
-	inTx, keyed bool
+	// tx is nil outside one. No statement may follow one that ends it. If it has a key, no statement may commit it.
+	tx *Tx
 }
 
-// checkEnds refuses SQL that would step out of the runner's transaction.
-func (r runner) checkEnds(sql string) error {
-	if !r.inTx {
+// checkEnds refuses SQL that would step out of the runner's transaction, or leave its key unused.
+func (r runner) checkEnds(ctx context.Context, sql string) error {
+	if r.tx == nil {
 		return nil
+	}
+	if err := r.tx.takeKey(keyOf(ctx)); err != nil {
+		return err
 	}
 	ended := false
 	for next, rest := sqltext.Cut([]byte(sql)); next != nil; next, rest = sqltext.Cut(rest) {
@@ -46,7 +49,7 @@ func (r runner) checkEnds(sql string) error {
 		switch {
 		case ended:
 			return errLeavesTx
-		case r.keyed && kind == sqltext.Commit:
+		case r.tx.key != "" && kind == sqltext.Commit:
 			return errCommitsWithoutKey
 		}
 		ended = kind == sqltext.Commit || kind == sqltext.Rollback
@@ -96,7 +99,7 @@ func (r runner) Script(ctx context.Context, sql string) error {
 	if !utf8.ValidString(sql) {
 		return errNotUTF8
 	}
-	if err := r.checkEnds(sql); err != nil {
+	if err := r.checkEnds(ctx, sql); err != nil {
 		return err
 	}
 	if r.mustBegin() {
@@ -109,8 +112,8 @@ func (r runner) Script(ctx context.Context, sql string) error {
 }
 
 func (r runner) execute(ctx context.Context, s Statement, wantRows bool) (Result, error) {
-	if r.keyed {
-		if err := r.checkEnds(s.SQL); err != nil {
+	if r.tx != nil && cmp.Or(r.tx.key, keyOf(ctx)) != "" {
+		if err := r.checkEnds(ctx, s.SQL); err != nil {
 			return Result{}, err
 		}
 	}

@@ -18,7 +18,8 @@ var (
 	errTxEnded           = errors.New("an earlier COMMIT or ROLLBACK statement ended the transaction, so this one didn't run")
 	errLeavesTx          = errors.New("the script goes on after a COMMIT or ROLLBACK, so none of it ran: run it outside the transaction")
 	errCommitsInTransact = errors.New("nothing was committed, since Transact does that itself: return nil in place of calling Commit")
-	errCommitsWithoutKey = errors.New("a COMMIT statement wouldn't carry the transaction's key, so nothing of this call ran: let Transact commit")
+	errCommitsWithoutKey = errors.New("a COMMIT statement wouldn't carry the transaction's key, so nothing of this call ran: let Transact or Commit do that")
+	errOtherKey          = errors.New("a key stands for a whole transaction, so this call did nothing: give the same one to Transact, or to Commit and to any statement that has one")
 )
 
 // A Tx is an interactive transaction. Other writers of the tenant wait for it, so keep it short:
@@ -26,7 +27,22 @@ var (
 type Tx struct {
 	runner
 	session *Session
-	managed bool // by [DB.Transact]
+	managed bool   // by [DB.Transact]
+	key     string // from [WithKey], if any of its calls has had one. It commits with no other
+}
+
+// takeKey refuses a statement's key unless the transaction's COMMIT can carry it.
+func (tx *Tx) takeKey(key string) error {
+	switch {
+	case key == "" || key == tx.key:
+		return nil
+	case tx.session.pooled:
+		return errSessionKey
+	case tx.managed || tx.key != "":
+		return errOtherKey
+	}
+	tx.key = key
+	return nil
 }
 
 // TransactionConflict is the code of a transaction that applied nothing because another got in its way.
@@ -43,14 +59,14 @@ func (s *Session) tx() *Tx {
 			return nil, 0, errTxEnded
 		}
 		inside, start := !s.autocommits(), ordinary
-		if tx.managed && !tx.keyed {
+		if tx.managed && tx.key == "" {
 			start = s.db.client.transacts
 		}
 		reply, txid, err := s.send(WithKey(ctx, ""), start, request)
 		s.left = inside && s.autocommits()
 		return reply, txid, err
 	}
-	s.left, tx.runner = false, runner{run: run, inTx: true}
+	s.left, tx.runner = false, runner{run: run, tx: tx}
 	return tx
 }
 
@@ -74,10 +90,14 @@ func (db *DB) Begin(ctx context.Context) (*Tx, error) {
 
 // Commit commits the transaction. A key from [WithKey] stands for the whole transaction: if an earlier one has
 // reached its COMMIT with that key, this one is rolled back, and Commit returns what that COMMIT did.
+// If Begin or a statement had a key, Commit must have the same.
 // Inside [DB.Transact] it fails, and commits nothing.
 func (tx *Tx) Commit(ctx context.Context) error {
 	if tx.managed {
 		return errCommitsInTransact
+	}
+	if tx.key != "" && keyOf(ctx) != tx.key {
+		return errOtherKey
 	}
 	if tx.mustBegin() && tx.session.ended == nil {
 		return tx.Rollback(ctx) // nothing has run
@@ -155,7 +175,7 @@ func (db *DB) transactWithKey(ctx context.Context, fn func(*Tx) error) error {
 		return err
 	}
 	tx := s.tx()
-	tx.keyed = true
+	tx.key = keyOf(ctx)
 	if err := tx.manage(fn); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"database/sql"
 	"errors"
 	"net/http"
+	"strings"
 	"testing"
 
 	"paddock/client"
@@ -58,4 +59,49 @@ func TestAPoolKeepsOnlyConnectionsThatCommit(t *testing.T) {
 	if err := db.Ping(); err != nil {
 		t.Errorf("the pool has kept a connection that no worker takes: %v", err)
 	}
+}
+
+func TestATransactionOfTheGoClientLeavesNoPragmaBehindAndDropsNoKey(t *testing.T) {
+	t.Parallel()
+	s := startQuerySite(t, devcluster.Config{Coordinators: 1})
+	token := s.create("acme", "")
+	s.sql(token, "CREATE TABLE t(n CHECK (n > 0))").gives("")
+	tenant, ctx := s.clientOf(s.URLs()...).Tenant("acme"), t.Context()
+	pool := sql.OpenDB(tenant.Connector())
+	defer pool.Close()
+	refused := func(what string, err error) {
+		t.Helper()
+		if err == nil || !strings.Contains(err.Error(), "key") && !strings.Contains(err.Error(), "CHECK") {
+			t.Errorf("%s got %v", what, err)
+		}
+	}
+	const insert = "INSERT INTO t VALUES (1)"
+	keyed := client.WithKey(ctx, "invoice-1041")
+
+	pooled, err := pool.Begin()
+	s.must(err)
+	_, err = pooled.ExecContext(keyed, insert)
+	refused("a key in the pool's transaction", err)
+	_, err = pooled.Exec("PRAGMA ignore_check_constraints = ON")
+	s.must(errors.Join(err, pooled.Commit()))
+	_, err = pool.Exec("INSERT INTO t VALUES (-1)")
+	refused("the pool's next user", err)
+
+	refused("a key that Transact lacks", tenant.Transact(ctx, func(tx *client.Tx) error {
+		_, err := tx.Exec(keyed, insert)
+		return err
+	}))
+	for range 2 {
+		tx, err := tenant.Begin(keyed)
+		s.must(err)
+		_, err = tx.Exec(ctx, insert)
+		s.must(err)
+		_, err = tx.Exec(client.WithKey(ctx, "another"), insert)
+		refused("a second key", err)
+		_, err = tx.Exec(ctx, "COMMIT")
+		refused("a COMMIT statement", err)
+		refused("a Commit without the key", tx.Commit(ctx))
+		s.must(tx.Commit(keyed))
+	}
+	s.sql(token, "SELECT group_concat(n) FROM t").gives("1")
 }

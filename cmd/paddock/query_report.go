@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -39,7 +40,7 @@ type queryReport struct {
 
 func (q *queryFlags) run(cmd *cobra.Command, c *client.Client, json bool) error {
 	report := &queryReport{queryFlags: q, notes: cmd.ErrOrStderr(), json: json}
-	if err := report.open(cmd.OutOrStdout()); err != nil {
+	if err := report.open(cmd.Context(), c, cmd.OutOrStdout()); err != nil {
 		return err
 	}
 	ctx, release := untilHangUp(cmd.Context())
@@ -65,7 +66,7 @@ func (q *queryFlags) run(cmd *cobra.Command, c *client.Client, json bool) error 
 	return report.conclude(unfinished)
 }
 
-func (p *queryReport) open(stdout io.Writer) error {
+func (p *queryReport) open(ctx context.Context, c *client.Client, stdout io.Writer) error {
 	switch {
 	case p.json:
 		p.out = linesOutput{json.NewEncoder(stdout), p.write}
@@ -81,7 +82,11 @@ func (p *queryReport) open(stdout io.Writer) error {
 			out.fix = "applied"
 		}
 	default:
-		file, err := collect.Open(p.into, p.Fix)
+		now, err := clusterTime(ctx, c)
+		if err != nil {
+			return err
+		}
+		file, err := collect.Open(p.into, now.Cluster, p.Fix)
 		if err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"iter"
@@ -82,31 +83,32 @@ For many tenants, give a time and a log. If the command is interrupted, run it a
 	})
 }
 
-func (m manyTenants) names(cmd *cobra.Command, c *client.Client) (iter.Seq2[string, error], error) {
+func (m manyTenants) names(ctx context.Context, c *client.Client, listed []string) iter.Seq2[string, error] {
 	if m.list == "" {
 		return func(yield func(string, error) bool) {
-			for t, err := range c.TenantsWhere(cmd.Context(), m.TenantFilter) {
+			for t, err := range c.TenantsWhere(ctx, m.TenantFilter) {
 				if !t.Branch && !yield(t.Name, err) {
 					return
 				}
 			}
-		}, nil
+		}
 	}
-	names, err := readNames(m.list, cmd.InOrStdin())
-	slices.Sort(names)
 	return func(yield func(string, error) bool) {
-		for _, name := range slices.Compact(names) {
+		for _, name := range listed {
 			if !yield(name, nil) {
 				return
 			}
 		}
-	}, err
+	}
 }
 
 func (m manyTenants) restore(cmd *cobra.Command, conn *connection, c *client.Client, at time.Time) (err error) {
-	names, err := m.names(cmd, c)
-	if err != nil {
-		return err
+	var listed []string
+	if m.list != "" {
+		if listed, err = readNames(m.list, cmd.InOrStdin()); err != nil {
+			return err
+		}
+		listed = slices.Compact(slices.Sorted(slices.Values(listed)))
 	}
 	now, err := clusterTime(cmd.Context(), c)
 	if err != nil {
@@ -115,13 +117,17 @@ func (m manyTenants) restore(cmd *cobra.Command, conn *connection, c *client.Cli
 	if err := confirm(cmd, "Every chosen tenant goes back to that time.", "restore"); err != nil {
 		return err
 	}
-	log, err := openRestoreLog(m.log, restoreOrder{Cluster: now.Cluster, Asked: cmd.Flag("at-time").Value.String(), AtTime: at.UTC(), Began: now.Time.UTC()})
+	log, err := openRestoreLog(m.log, restoreOrder{
+		Cluster: now.Cluster, Asked: cmd.Flag("at-time").Value.String(), AtTime: at.UTC(), Began: now.Time.UTC(),
+		Choice: fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %q %q", m.Group, m.Prefix, listed))),
+	})
 	if err != nil {
 		return fmt.Errorf("--log %s: %w", m.log, err)
 	}
 	run := &manyRestores{client: c, log: log, complain: cmd.PrintErrln}
 	stop := showProgress(cmd, func() string { return fmt.Sprintf("Restored %d tenants", run.restored.Load()) })
-	err = errors.Join(run.each(cmd.Context(), names), log.close())
+	err = run.each(cmd.Context(), m.names(cmd.Context(), c, listed))
+	err = errors.Join(err, log.close(err == nil && run.failed == 0))
 	stop()
 	restored, held := run.restored.Load(), run.held.Load()
 	if err == nil && run.failed > 0 {

@@ -25,10 +25,14 @@ type restoreOrder struct {
 	Version int       `json:"version"`
 	Cluster string    `json:"cluster"` // as in [api.Time]
 	Asked   string    `json:"asked"`   // --at-time as it was typed, which may say how long ago
+	Choice  string    `json:"choice"`  // a digest of what chose the tenants
 	AtTime  time.Time `json:"at_time"`
 	Began   time.Time `json:"began"`
 	Key     string    `json:"key"` // by which a tenant that the log lacks knows that it was restored after all
 }
+
+// finishedLine follows a run that has restored all its tenants.
+const finishedLine = `{"finished":true}` + "\n"
 
 type restoredLine struct {
 	Tenant   string   `json:"tenant"`
@@ -54,19 +58,21 @@ func openRestoreLog(path string, order restoreOrder) (*restoreLog, error) {
 	}
 	log := &restoreLog{earlier: map[string]bool{}}
 	first, rest, _ := bytes.Cut(text, []byte("\n"))
+	finished := bytes.Contains(rest, []byte(finishedLine))
 	switch {
 	case json.Unmarshal(first, &log.restoreOrder) != nil || log.Version != 1 || log.Key == "":
 		return nil, errors.New("that file isn't the log of a restore: choose a new one")
 	case log.Cluster != order.Cluster:
 		return nil, errors.New("that is the log of a restore in another cluster: choose a new file")
-	case log.Asked != order.Asked && !log.AtTime.Equal(order.AtTime):
+	// "30m" is another time in each run. It stands for the log's only in the very command that was interrupted.
+	case !log.AtTime.Equal(order.AtTime) && (log.Asked != order.Asked || log.Choice != order.Choice || finished):
 		return nil, fmt.Errorf("that is the log of a restore to %s: give that time to go on with it, or choose a new file", log.AtTime.Format(time.RFC3339Nano))
 	case order.Began.Sub(log.Began) > resumeWithin:
 		return nil, fmt.Errorf("that restore began over %.0f hours ago, and tenants may have forgotten it: choose a new file, and leave out the tenants in this one", resumeWithin.Hours())
 	}
 	for line := range bytes.Lines(rest) {
 		var done restoredLine
-		if json.Unmarshal(line, &done) == nil { // or else it was cut short, and the key covers it
+		if json.Unmarshal(line, &done) == nil && done.Tenant != "" { // or else it was cut short, and the key covers it
 			log.earlier[done.Tenant] = done.Held != ""
 		}
 	}
@@ -111,4 +117,9 @@ func (l *restoreLog) add(t api.Tenant) error {
 	return json.NewEncoder(l.file).Encode(restoredLine{t.Name, t.UndoTXID, t.Held})
 }
 
-func (l *restoreLog) close() error { return errors.Join(l.file.Sync(), l.file.Close()) }
+func (l *restoreLog) close(finished bool) (err error) {
+	if finished {
+		_, err = l.file.WriteString(finishedLine)
+	}
+	return errors.Join(err, l.file.Sync(), l.file.Close())
+}

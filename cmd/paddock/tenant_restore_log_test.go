@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 )
 
 func TestRunsThatStartTogetherShareTheirLogsKey(t *testing.T) {
@@ -17,7 +18,7 @@ func TestRunsThatStartTogetherShareTheirLogsKey(t *testing.T) {
 			runs.Go(func() {
 				log, err := openRestoreLog(path, restoreOrder{})
 				if err == nil {
-					keys[i], err = log.Key, log.close()
+					keys[i], err = log.Key, log.close(false)
 				}
 				if err != nil {
 					t.Error(err)
@@ -40,11 +41,29 @@ func TestALogWhoseFirstLineWasCutShortIsStartedAgain(t *testing.T) {
 		for range 2 {
 			log, err := openRestoreLog(path, restoreOrder{})
 			if err == nil {
-				err = log.close()
+				err = log.close(false)
 			}
 			if left, _ := os.ReadFile(path); (err == nil) != usable || !usable && string(left) != text {
 				t.Errorf("%s became %s: %v", text, left, err)
 			}
+		}
+	}
+}
+
+func TestATimeAgoStandsForTheLogsOnlyInTheCommandThatWasInterrupted(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "log")
+	for i, run := range []struct {
+		choice           string
+		minute           int64
+		finishes, usable bool
+	}{{"a", 0, false, true}, {"b", 1, false, false}, {"a", 2, true, true}, {"a", 3, false, false}, {"b", 0, false, true}} {
+		log, err := openRestoreLog(path, restoreOrder{Asked: "30m", Choice: run.choice, AtTime: time.Unix(60*run.minute, 0)})
+		if err == nil {
+			err = log.close(run.finishes)
+		}
+		if (err == nil) != run.usable || err == nil && log.AtTime.Unix() != 0 {
+			t.Errorf("run %d got %+v, %v", i, log, err)
 		}
 	}
 }

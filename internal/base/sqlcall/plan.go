@@ -35,7 +35,7 @@ func (p *Planner) Add(plan *txn.Plan, index int, req *Request, hook func(*txn.St
 				outcome = Succeeded
 			}
 			p.outcomes = append(p.outcomes, outcome)
-			add(txn.Statement{SQL: step.SQL.Text, At: txn.PositionOf(index, i), Conditional: conditional, Skippable: conditional, Fallback: outcome == Skipped})
+			add(txn.Statement{SQL: step.SQL.Text, At: txn.PositionOf(index, i), Skippable: conditional, Fallback: outcome == Skipped})
 		}
 	case Sequence:
 		i := 0

@@ -67,6 +67,9 @@ func Misnumbered(sql []byte, n int) (_ string, meant int) {
 }
 
 func numberOf(parameter string) (int, error) {
+	if end := strings.IndexAny(parameter[1:], ":("); end >= 0 { // to SQLite, the cast in $2::bigint is a part of the name
+		parameter = parameter[:1+end]
+	}
 	if digits, ok := strings.CutPrefix(parameter, "@p"); ok {
 		return strconv.Atoi(digits)
 	}

@@ -7,6 +7,7 @@ package stock
 
 import (
 	"bytes"
+	"slices"
 
 	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
@@ -22,6 +23,8 @@ type Client struct {
 	// OmitsRollback says that the request is the BEGIN with which it goes on after a failed COMMIT. That counts as the
 	// ROLLBACK which it never sends. Other clients do send one, which on a shared stream might end the new transaction.
 	OmitsRollback bool
+	// ForgetsFailedCommit says that the request is its COMMIT. If that fails, it goes on as if the transaction had ended.
+	ForgetsFailedCommit bool
 
 	sends func(*sqlcall.Call) bool
 	// check returns the refusal of a statement that would otherwise run.
@@ -40,7 +43,8 @@ var table = []*Client{
 	},
 	{Package: "libsql-client-go", sends: likePartOfGoScript, IgnoresFailedSteps: true},
 	{Package: "dbeaver-jdbc-libsql", sends: likeDBeaver, everything: dbeaver},
-	{Package: "knex", sends: likeKnexBegin, OmitsRollback: true},
+	{Package: "knex", sends: likeKnex("BEGIN;"), OmitsRollback: true},
+	{Package: "knex", sends: likeKnex("COMMIT;"), ForgetsFailedCommit: true},
 }
 
 var unknown = new(Client)
@@ -57,12 +61,12 @@ func Recognise(c *sqlcall.Call) *Client {
 	return unknown
 }
 
-// Packages returns that of each row.
+// Packages returns those that have rows.
 func Packages() (names []string) {
 	for _, c := range table {
 		names = append(names, c.Package)
 	}
-	return names
+	return slices.Compact(names)
 }
 
 // The rules that `paddock clients allow` can lift. LibSQL and TursoSync also cover the calls by which those clients' replicas sync.
@@ -208,6 +212,9 @@ func likePartOfGoScript(c *sqlcall.Call) bool {
 // likeDBeaver goes by the call alone, since that driver's User-Agent is the application's to choose.
 func likeDBeaver(c *sqlcall.Call) bool { return c.Traits&sqlcall.FromStatements != 0 }
 
-func likeKnexBegin(c *sqlcall.Call) bool {
-	return len(c.Requests) == 1 && c.Requests[0].Type == sqlcall.Execute && string(c.Requests[0].Steps[0].SQL.Text) == "BEGIN;"
+// likeKnex knows a statement of Knex's own by its semicolon.
+func likeKnex(sql string) func(*sqlcall.Call) bool {
+	return func(c *sqlcall.Call) bool {
+		return len(c.Requests) == 1 && c.Requests[0].Type == sqlcall.Execute && string(c.Requests[0].Steps[0].SQL.Text) == sql
+	}
 }

@@ -16,10 +16,9 @@ type Statement struct {
 	Kind sqltext.Kind
 	At   Position
 
-	Conditional bool // it has a condition
-	Skippable   bool // an attempt may not come to it
-	Fallback    bool // it is skipped if no statement fails
-	Concurrent  bool // it is a BEGIN whose transaction would write to an overlay, without the turn
+	Skippable  bool // an attempt may not come to it
+	Fallback   bool // it is skipped if no statement fails
+	Concurrent bool // it is a BEGIN whose transaction would write to an overlay, without the turn
 }
 
 // A Plan is what a pipeline may do, going by its text. So it is the same in every attempt, whatever the database holds
@@ -84,7 +83,7 @@ func (p *Plan) Add(s *Statement) {
 	}
 	if p.state.Suppose(s.Kind, s.SQL) == Begins {
 		// Writes go without the turn only after a BEGIN that is sure to take effect.
-		p.Begins, p.skippable, p.concurrent = true, s.Skippable, s.Concurrent && !s.Conditional && !p.Ends
+		p.Begins, p.skippable, p.concurrent = true, s.Skippable, s.Concurrent && !s.Skippable && !p.Ends
 	}
 	if !s.Fallback {
 		p.follow(s)

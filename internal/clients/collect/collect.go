@@ -46,20 +46,26 @@ type File struct {
 	saved             time.Time
 }
 
+// An order is what a file is for.
+type order struct {
+	api.Fix
+	Cluster string `json:"cluster"` // as in [api.Time]
+}
+
 // Unfinished returns the name that a file has until then.
 func Unfinished(path string) string { return path + ".unfinished" }
 
-// Open begins a file for a query or a fix, or goes on with the one that it left unfinished.
-func Open(path string, request api.Fix) (*File, error) {
+// Open begins a file for a query or a fix, or goes on with the one that it left unfinished in the same cluster.
+func Open(path, cluster string, fix api.Fix) (*File, error) {
 	f := &File{path: path}
-	if err := f.open(request); err != nil {
+	if err := f.open(order{fix, cluster}); err != nil {
 		f.release()
 		return nil, fmt.Errorf("%s: %w", Unfinished(path), err)
 	}
 	return f, nil
 }
 
-func (f *File) open(request api.Fix) error {
+func (f *File) open(request order) error {
 	path, err := filepath.Abs(Unfinished(f.path))
 	if err != nil {
 		return err
@@ -86,7 +92,7 @@ func (f *File) begin() (err error) {
 	return err
 }
 
-func (f *File) resume(request api.Fix) error {
+func (f *File) resume(request order) error {
 	wanted, err := json.Marshal(request)
 	if err == nil {
 		_, err = f.tx.Exec(schema)
@@ -104,7 +110,7 @@ func (f *File) resume(request api.Fix) error {
 			Scan(&f.Already, &f.Changed, &f.Changes)
 	}
 	if err == nil && string(found) != string(wanted) {
-		err = errors.New("another query left this file unfinished: run that one again, or delete the file")
+		err = errors.New("another query, or one in another cluster, left this file unfinished: run that one again, or delete the file")
 	}
 	return cmp.Or(err, json.Unmarshal(columns, &f.Columns))
 }

@@ -124,6 +124,16 @@ func TestALostTransactionLeavesTemporaryTablesOrClosesItsStream(t *testing.T) {
 	})
 }
 
+func TestKnexsLaterWritesJoinNoTransactionWhoseCommitFailed(t *testing.T) {
+	t.Parallel()
+	s := newTenant(t, newEngine(t), "CREATE TABLE p(id INTEGER PRIMARY KEY); CREATE TABLE c(p REFERENCES p DEFERRABLE INITIALLY DEFERRED)").stream()
+	s.script("BEGIN; INSERT INTO c VALUES (1)").want("COMMIT;", "SQLITE_CONSTRAINT")
+	s.want("INSERT INTO p VALUES (7)", "STREAM_EXPIRED")
+	s.want("BEGIN;", "")
+	s.script("INSERT INTO c VALUES (2)").want("COMMIT", "SQLITE_CONSTRAINT") // any other client may mend it
+	s.script("INSERT INTO p VALUES (2); COMMIT").want("SELECT * FROM p, c", "2,2")
+}
+
 func TestALoneBeginEndsALostTransactionOnlyAfterItsCommit(t *testing.T) {
 	t.Parallel()
 	tn := newTenant(t, newEngine(t), "CREATE TABLE t(v NOT NULL)")

@@ -113,6 +113,10 @@ func (p *pipeline) steps(index int, req *sqlcall.Request) error {
 		} else if own := p.out.ownFailure(err); own != nil {
 			outcome = sqlcall.Failed
 			p.out.answer.FailStep(own)
+			if p.guard.stock.Client().ForgetsFailedCommit && p.exec.open() { // its later writes would join the transaction, and never commit
+				p.exec.loseTransaction(txn.ByMissedCommit)
+				p.exec.concluded = true
+			}
 		} else {
 			return err
 		}

@@ -65,3 +65,17 @@ func TestAClientThatRetriesIsConcurrentOnlyWhileItsTenantIsContended(t *testing.
 		calm.want(count, "6")
 	})
 }
+
+// The request could commit, so every attempt at it must take the write turn, and look for a receipt there.
+func TestAWriteAfterABeginThatAScriptMaySkipIsNeverConcurrent(t *testing.T) {
+	onFakeTime(t, func(t *testing.T, tn *tenant) {
+		tn.stream().script(`BEGIN CONCURRENT; ` + increment) // which makes the tenant contended
+		s := tn.stream()
+		text := s.body(sequence(`SELECT json('{'); BEGIN IMMEDIATE`), execute(increment))
+		req := tn.request("", append([]byte(`{"retries":true,`), text[1:]...))
+		req.MayBeConcurrent = true
+		_, _, err := tn.Serve(t.Context(), req, nil)
+		must(t, err)
+		tn.stream().want(count, "1")
+	})
+}
