@@ -269,7 +269,11 @@ func (tn *tenant) stream() *stream { return &stream{tn: tn} }
 func (tn *tenant) stock() *stream { return &stream{tn: tn, stock: true, rebuilds: tn.toolsToken} }
 
 func (s *stream) body(requests ...object) []byte {
-	body, err := json.Marshal(object{"baton": s.baton, "requests": requests})
+	fields := object{"baton": s.baton, "requests": requests}
+	if len(requests) > 0 && requests[0]["type"] == "sequence" { // or it would look like one of Turso's clients
+		fields["client"] = "test"
+	}
+	body, err := json.Marshal(fields)
 	must(s.tn.t, err)
 	if !s.stock && bytes.Contains(bytes.ToLower(body), []byte("pragma")) { // as the Go client's Session does
 		body = append(body[:len(body)-1], `,"pinned":true}`...)
