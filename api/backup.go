@@ -67,6 +67,8 @@ type StoredCluster struct {
 	Record  json.RawMessage `json:"record"`            // keys, migrations and settings; no secret
 	Time    time.Time       `json:"time,omitzero"`     // by the cluster's clock, when it was asked
 	Version uint64          `json:"version,omitempty"` // of the record
+	// Unconfirmed says that the record may have gone back, and so may lack a legal hold. Nothing is pruned meanwhile.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }
 
 // A BackupNote tells the cluster of a backup that has finished, for its status.

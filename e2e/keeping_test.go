@@ -3,7 +3,11 @@ package e2e
 import (
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
 	"testing"
 
 	"paddock/api"
@@ -26,6 +30,12 @@ func (s site) copyStorage() (goBack func()) {
 		s.must(s.Restart(s.t.Context()))
 		s.terminal().Prints("", "accept-loss --all --yes")
 	}
+}
+
+// tryBackup runs a command that needs no cluster, and that may fail.
+func (s site) tryBackup(args ...string) (string, error) {
+	out, err := exec.CommandContext(s.t.Context(), devtest.Binary(s.t), append([]string{"backup"}, args...)...).Output()
+	return string(out), err
 }
 
 func (s site) deletedNames() (names []string) {
@@ -139,4 +149,105 @@ func TestATenantThatWasUndeletedKeepsItsTags(t *testing.T) {
 	cli.Prints("Deleted", "tag delete audit --tenant back")
 	s.soon("both are gone", func() bool { return len(s.deletedNames()) == 0 })
 	s.admin("GET /v1/tenants/back", "").is(http.StatusOK)
+}
+
+func TestAPruneKnowsTheHoldsAsOfItsStart(t *testing.T) {
+	s, place := startFileSite(t), t.TempDir()
+	s.create("acme", "")
+	first := s.backUp(place)
+	s.backUp(place)
+	s.cli.Prints("", "tenant legal-hold acme --reason case")
+	s.cli.Fails("legal hold: acme", "backup prune --keep-days 0", place)
+	s.cli.Prints("", "accept-loss --all --yes")
+	s.cli.Prints("", "tenant legal-hold acme --lift")
+	s.cli.Fails("migrate confirm", "backup prune --keep-days 0", place)
+
+	s.must(s.StartAfresh(t.Context()))
+	s.terminal().Fails("the place is of the cluster.*--cluster-is-gone", "backup prune --keep-days 0", place)
+	s.cli.Prints("sound", "backup check --snapshot", first, place)
+	s.cli.Prints("Deleted [1-9]", "backup prune --keep-days 0 --cluster-is-gone", place)
+}
+
+func TestABackupKeepsTheTagsThatStorageHasLostUntilAPurgeNamesThem(t *testing.T) {
+	s, place := startFileSite(t), t.TempDir()
+	for _, name := range []string{"live", "deleted"} {
+		s.sql(s.create(name, ""), "CREATE TABLE t AS SELECT 7").gives("")
+		s.cli.Prints("", "tenant sleep", name)
+	}
+	s.cli.Prints("", "tag create early --keep 10y --tenant deleted")
+	goBack := s.copyStorage()
+	for _, name := range []string{"unknown", "replaced"} {
+		s.sql(s.create(name, ""), "CREATE TABLE t AS SELECT 7").gives("")
+	}
+	all := []string{"live", "deleted", "unknown", "replaced"}
+	for _, name := range all {
+		s.cli.Prints("", "tag create closed --keep 10y --tenant", name)
+	}
+	s.cli.Prints("", "tenant delete deleted")
+	s.cli.Prints("", "tenant delete unknown")
+	s.backUp(place)
+	goBack()
+	s.cli.Prints("", "tenant delete deleted")
+	s.cli.Prints("Created", "backup restore", place, "replaced")
+	s.confirmMigrations()
+
+	readable := func() (names []string) {
+		s.backUp(place)
+		s.backUp(place)
+		s.cli.Prints("Deleted", "backup prune --keep-days 0", place)
+		ids := regexp.MustCompile(`(?m)^\d{8}T\S+`).FindAllString(s.cli.Prints("", "backup list", place), -1)
+		return slices.DeleteFunc(slices.Clone(all), func(name string) bool {
+			return !slices.ContainsFunc(ids, func(id string) bool {
+				_, err := s.tryBackup("export", place, name+"@closed", filepath.Join(t.TempDir(), "copy.db"), "--snapshot", id)
+				return err == nil
+			})
+		})
+	}
+	if left := readable(); !slices.Equal(left, all) {
+		t.Fatalf("the place has the tags of %v", left)
+	}
+	s.create("unknown", "")
+	for _, name := range all {
+		s.cli.Prints("Purged", "tenant delete --purge --tags closed,early", name)
+	}
+	if left := readable(); len(left) > 0 {
+		t.Fatalf("the place still has the tags of %v", left)
+	}
+}
+
+func TestAClusterFromAnEarlierSnapshotHasTheLaterOrders(t *testing.T) {
+	s, place := startFileSite(t), t.TempDir()
+	master, _ := s.masterFile()
+	denied, destroy := s.masterFile()
+	s.cli.Prints("", "group create books")
+	for _, name := range []string{"held", "own", "denied", "shredded"} {
+		s.sql(s.create(name, ""), "CREATE TABLE t AS SELECT 7").gives("")
+	}
+	s.create("member", `{"group": "books"}`)
+	first := s.backUp(place, "--keys", t.TempDir())
+	s.cli.Prints("", "tenant legal-hold held --reason case")
+	s.cli.Prints("", "retention 90d")
+	s.cli.Prints("", "group encrypt books --kms", master)
+	for name, key := range map[string]string{"own": master, "shredded": master, "denied": denied} {
+		s.cli.Prints("", "tenant key set", name, key)
+	}
+	s.backUp(place)
+	s.cli.Prints("", "tenant shred shredded")
+	s.backUp(place)
+	destroy()
+	s.must(s.StartAfresh(t.Context()))
+	if complaint := s.restoreCluster(place, "--snapshot", first); !strings.Contains(complaint, "denied takes no SQL") || !strings.Contains(complaint, "Left out: shredded") {
+		t.Fatalf("the restore said %q", complaint)
+	}
+
+	s.cli = s.restoreTerminal()
+	s.cli.Fails("legal hold", "tenant delete held --purge")
+	s.cli.Prints("2160h", "retention")
+	s.cli.Prints(regexp.QuoteMeta(master), "tenant key show own")
+	s.sqlAt(s.AdminToken, "own", "SELECT * FROM t").gives("7")
+	s.sqlAt(s.AdminToken, "denied", "INSERT INTO t VALUES (8)").refused(api.Unavailable).has("tenant key set denied")
+	s.admin("GET /v1/tenants/shredded", "").refused(api.TenantNotFound)
+	s.eventually("the group's tenant is encrypted", func() bool {
+		return bodyOf[api.TenantKey](s.admin("GET /v1/tenants/member/key", "")).KMS == master
+	})
 }

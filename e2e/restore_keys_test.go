@@ -39,26 +39,27 @@ func TestATenantsRotationLeavesNoForkBehindThatARestoreHasYetToCopy(t *testing.T
 	s.sqlAt(s.AdminToken, "copy", "SELECT * FROM t").gives("7")
 }
 
-// A restored cluster has a deleted tenant's key, which is soon the only one, and not its tags.
+// A restored cluster has the key of a tenant that its snapshot lacks, which is soon the only one, and not its tags.
 func TestAShredInARestoredClusterSparesTagsThatOnlyTheOldBackupHas(t *testing.T) {
 	s := startFileSite(t)
 	place, keyPlace, nextPlace, nextKeys := t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()
 	master, _ := s.masterFile()
 	s.cli.Prints("", "group encrypt default --kms", master)
+	first := s.backUp(place, "--keys", keyPlace)
 	for _, name := range []string{"gone", "again", "held"} {
 		s.sql(s.create(name, ""), "CREATE TABLE t AS SELECT 7").gives("")
 		s.cli.Prints("", "tag create december --keep 10y --tenant", name)
 		s.cli.Prints("", "tenant delete", name)
 	}
 	s.cli.Prints("", "tenant legal-hold held --reason case")
-	s.create("again", "")
-	s.create("live", "")
-	s.backUp(place, "--keys", keyPlace)
+	s.backUp(place)
 	s.must(s.StartAfresh(t.Context()))
-	if complaint := s.restoreCluster(place); complaint != "" {
+	if complaint := s.restoreCluster(place, "--snapshot", first); complaint != "" {
 		t.Fatal(complaint)
 	}
 	s.cli = s.restoreTerminal()
+	s.create("again", "")
+	s.create("live", "")
 	export := func(name string) []string {
 		return []string{place, name + "@december", filepath.Join(t.TempDir(), "copy.db"), "--keys", nextKeys}
 	}

@@ -45,14 +45,14 @@ func TestARestoredClusterTagsNoGroupAtATimeBeforeTheRestore(t *testing.T) {
 	cli.Prints("stays,7", "query --group default --at january", "SELECT * FROM t")
 }
 
-// lacksDeleted restores the place, and checks that the tag of a deleted tenant is there, and that a query across it is known to be partial.
-func (s vaultSite) lacksDeleted(place, name string) {
+// hasDeleted restores the place, and checks that the tag of a deleted tenant is there, and in a query across it.
+func (s vaultSite) hasDeleted(place, name string) {
 	s.t.Helper()
 	s.must(s.StartAfresh(s.t.Context()))
 	if complaint := s.restoreCluster(place); complaint != "" {
 		s.t.Fatal(complaint)
 	}
-	s.restoreTerminal().Fails("OUT_OF_RANGE", "query --group default --at december", "SELECT * FROM t")
+	s.restoreTerminal().Prints(name+",7", "query --group default --at december", "SELECT * FROM t")
 	s.cli.Prints("december", "backup tags", place, name)
 }
 
@@ -94,7 +94,7 @@ func TestARunOfOnlyWhatChangedKeepsTheTagsOfATenantThatIsDeletedMeanwhile(t *tes
 		s.cli.Prints("Snapshot", "backup run --url", gateway.URL, place)
 		return !deleteNow.Load()
 	})
-	s.lacksDeleted(place, "leaves")
+	s.hasDeleted(place, "leaves")
 }
 
 // The worker that takes the call makes the record of a deleted tenant, and otherwise the janitor does.
@@ -131,5 +131,5 @@ func TestARunKeepsTheTagsOfATenantWhoseDeletionWasCutShort(t *testing.T) {
 	s.must(writer.Start())
 	s.must(s.WaitReady(t.Context()))
 	s.backUp(place)
-	s.lacksDeleted(place, "leaves")
+	s.hasDeleted(place, "leaves")
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -186,7 +187,7 @@ func (j backupJob) prune(ctx context.Context, justMade string) error {
 	if err != nil {
 		return err
 	}
-	pruned, err := backup.PruneIfDue(ctx, j.place, days)
+	pruned, err := backup.PruneIfDue(ctx, j.cluster, j.place, days)
 	if pruned.Deleted > 0 {
 		j.log.Info(prunedText(pruned), "keep_days", days)
 	}
@@ -262,12 +263,16 @@ func (conn *connection) backupPrune() *cobra.Command {
 		Example: "  paddock backup prune /mnt/backups --keep-days 0   # after a snapshot, to erase a deleted tenant",
 	}
 	days := addKeepFlag(cmd, "this once")
+	gone := cmd.Flags().Bool("cluster-is-gone", false, "ask no cluster for its legal holds, and go by the last that the place knows")
 	return conn.placeCommand(cmd, func(cmd *cobra.Command, place backup.Place, _ []string) error {
 		days, err := keptDays(cmd.Context(), place, days(), "")
 		if err != nil {
 			return err
 		}
-		pruned, err := backup.Prune(cmd.Context(), place, days)
+		pruned, err := conn.prune(cmd.Context(), place, days, *gone)
+		if errors.Is(err, backup.ErrHoldsUnknown) {
+			return fmt.Errorf("%w. If the cluster is gone for good, add --cluster-is-gone", err)
+		}
 		if err != nil && pruned.Deleted == 0 {
 			return err
 		}
@@ -278,8 +283,23 @@ func (conn *connection) backupPrune() *cobra.Command {
 		if len(pruned.Holds) > 0 {
 			said += "\nKept all that restores or commands hold. If those have ended, delete these objects and prune again: " + strings.Join(pruned.Holds, ", ")
 		}
+		for _, key := range slices.Sorted(maps.Keys(pruned.LastTags)) {
+			said += fmt.Sprintf("\nKept %s, which has the last copy of %s, since storage has lost that. To give it up, delete that object and prune again.", key, pruned.LastTags[key])
+		}
 		return errors.Join(conn.printLine(cmd, pruned, "%s", said), err)
 	})
+}
+
+func (conn *connection) prune(ctx context.Context, place backup.Place, days int, clusterIsGone bool) (backup.Pruned, error) {
+	if clusterIsGone {
+		return backup.Prune(ctx, nil, place, days)
+	}
+	cluster, err := conn.backupCluster()
+	if err != nil {
+		return backup.Pruned{}, fmt.Errorf("%w: %w", backup.ErrHoldsUnknown, err)
+	}
+	defer cluster.Close()
+	return backup.Prune(ctx, cluster, place, days)
 }
 
 func (conn *connection) backupList() *cobra.Command {

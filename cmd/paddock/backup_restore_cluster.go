@@ -53,8 +53,12 @@ again with the new token to see the end.`,
 			return err
 		}
 		reportServing(cmd, r, o)
-		if err := awaitCopying(cmd, r); err != nil {
-			return err
+		encrypted, err := r.Encrypt(cmd.Context())
+		if len(encrypted) > 0 && err == nil {
+			cmd.PrintErrf("These tenants got master keys of their own after the snapshot, and have them again: %s.\n", someOf(encrypted, len(encrypted)))
+		}
+		if failure := awaitCopying(cmd, r); failure != nil {
+			return errors.Join(err, failure)
 		}
 		for _, p := range r.Unsound {
 			err = errors.Join(err, fmt.Errorf("%s was damaged when it was backed up, so purge it, and restore it from an earlier snapshot: %s", p.Name, p.What))
@@ -72,11 +76,14 @@ func reportServing(cmd *cobra.Command, r *backup.Restore, o backup.RestoreOption
 		except = ", except of those that the backup couldn't read: " + someOf(missed, len(missed))
 	}
 	cmd.PrintErrf("Tenants are served from now on. The backup has every commit that was acknowledged before %s%s.\n", r.Cut.Until.UTC().Format(time.RFC3339Nano), except)
-	if n := r.Snapshot.KeptTenants(); n > 0 {
+	if n := r.LeftBehind; n > 0 {
 		cmd.PrintErrf("The tags of %d deleted tenants stay only in this place, so keep it. `paddock backup export PLACE TENANT@TAG FILE` reads them.\n", n)
 	}
 	if r.Migrations && !r.Repeated {
 		cmd.PrintErrln(unconfirmedNote)
+	}
+	if !r.Repeated {
+		cmd.PrintErrln(keepingNote)
 	}
 	if r.Rival != "" {
 		cmd.PrintErrf("Warning: the cluster %s was restored from this place before. If it has served anyone, its commits are not here, but in its own backups.\n", r.Rival)

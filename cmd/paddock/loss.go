@@ -13,6 +13,8 @@ import (
 	"paddock/client"
 )
 
+const keepingNote = "Nothing expires until you have repeated any legal hold, tag, longer retention or order to encrypt that the cluster lacks, and run `paddock migrate confirm`."
+
 func init() {
 	var all, stores bool
 	cmd := &cobra.Command{
@@ -58,6 +60,9 @@ start a store on one of the former directories afterwards.`,
 		return conn.print(cmd, accepted, func(w io.Writer) {
 			if (all || len(accepted.Stores) > 0) && mayHaveMigrations(cmd, c) {
 				defer fmt.Fprintln(w, unconfirmedNote)
+			}
+			if all || len(accepted.Stores) > 0 {
+				defer fmt.Fprintln(w, keepingNote)
 			}
 			if stores {
 				fmt.Fprintln(w, "Stores whose former directories were given up:", cmp.Or(strings.Join(accepted.Stores, ", "), "none, since no group was waiting"))

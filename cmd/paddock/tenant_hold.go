@@ -44,7 +44,7 @@ But it can't be deleted or purged, none of its history or tags expire, and backu
 		if err != nil {
 			return err
 		}
-		return conn.printLine(cmd, hold, "%s is under a legal hold. A backup's place learns of it with its next run.", hold.Tenant)
+		return conn.printLine(cmd, hold, "%s is under a legal hold.", hold.Tenant)
 	})
 }
 

@@ -90,7 +90,7 @@ func TestWhateverTheClusterDoesItsCommitsStayInTheBackupUntilAPrune(t *testing.T
 				had := maps.Clone(c.tenants)
 				befall(c)
 				backUp(c)
-				_, err := Prune(t.Context(), c.place, DefaultDays)
+				_, err := Prune(t.Context(), c.cluster, c.place, DefaultDays)
 				c.must(errors.Join(err, c.holds("", c.tenants)))
 				c.hasAside(had)
 				_, err = c.trySnapshot()
@@ -164,7 +164,7 @@ func TestARefusalNamesTheOneAsideOfAMassDeletion(t *testing.T) {
 	for day := 1; day <= 3; day++ {
 		r.ahead.Add(int64(24 * time.Hour))
 		r.mustRun()
-		if _, err := PruneIfDue(t.Context(), r.place, 2); err != nil || day == 1 && len(r.asides()) != 1 || day == 3 && len(r.place.keys(filesFolder)) > 0 {
+		if _, err := PruneIfDue(t.Context(), r.cluster, r.place, 2); err != nil || day == 1 && len(r.asides()) != 1 || day == 3 && len(r.place.keys(filesFolder)) > 0 {
 			t.Errorf("after %d days the place has %v: %v", day, r.place.keys(""), err)
 		}
 	}

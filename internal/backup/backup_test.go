@@ -86,7 +86,7 @@ func (l *life) overlap() {
 	l.atWrite(func() error {
 		l.ahead.Add(int64(time.Second))
 		if _, err := l.run(); err == nil {
-			_, _ = Prune(l.Context(), l.place, 0) // it may see a snapshot that isn't whole
+			_, _ = Prune(l.Context(), l.cluster, l.place, 0) // it may see a snapshot that isn't whole
 		}
 		return nil
 	})
@@ -136,7 +136,7 @@ func (l *life) loseInPlace() {
 // pruneAll may be refused, after a run that overlapped another. Otherwise it leaves exactly the latest snapshot.
 func (l *life) pruneAll() {
 	before := l.place.keys(snapshotsFolder)
-	_, err := Prune(l.Context(), l.place, 0)
+	_, err := Prune(l.Context(), l.cluster, l.place, 0)
 	if after := l.place.keys(snapshotsFolder); err == nil && !slices.Equal(after, before[max(len(before)-1, 0):]) {
 		l.Fatalf("of %v a prune left %v", before, after)
 	}
@@ -308,7 +308,7 @@ func TestNothingIsPrunedWhileTheLatestSnapshotIsNotWhole(t *testing.T) {
 			r.place.objects.Delete(key)
 		}
 	}
-	if _, err := Prune(t.Context(), r.place, 0); err == nil {
+	if _, err := Prune(t.Context(), r.cluster, r.place, 0); err == nil {
 		t.Error("it pruned")
 	}
 	r.must(r.holds(first.Snapshot, want))
@@ -320,7 +320,7 @@ func TestPruningGoesOnAfterAClockThatWasAhead(t *testing.T) {
 		r.ahead.Store(int64(day * 24 * time.Hour))
 		r.mustRun()
 	}
-	_, err := PruneIfDue(t.Context(), r.place, 2)
+	_, err := PruneIfDue(t.Context(), r.cluster, r.place, 2)
 	r.must(err)
 	if ids := r.place.keys(snapshotsFolder); len(ids) != 3 {
 		t.Errorf("the snapshots are %v", ids)

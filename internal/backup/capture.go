@@ -39,7 +39,8 @@ type copier struct {
 	// described says how recent the place's copies are. It has the cluster as of them, since a tenant's group may be deleted with it.
 	described Snapshot
 
-	leftovers sync.Map // for each [lease.TenantID] whose last capture failed, a leftover
+	leftovers  sync.Map // for each [lease.TenantID] whose last capture failed, a leftover
+	lastCopies sync.Map // has the [lease.TenantID] of each deleted tenant whose loss has been logged
 
 	changed, copied atomic.Int64 // names that were read, and bytes
 }

@@ -142,7 +142,7 @@ func TestAnyDoubtMeansAFullPass(t *testing.T) {
 		"a part is lost": func(r *rig) { r.must(r.place.Delete(r.Context(), r.place.keys(partsFolder)[0])) },
 		"a prune has found a loss": func(r *rig) {
 			r.must(r.place.Delete(r.Context(), r.place.keys(filesFolder)[0]))
-			_, _ = Prune(r.Context(), r.place, 0)
+			_, _ = Prune(r.Context(), r.cluster, r.place, 0)
 		},
 		"a tenant was missed": func(r *rig) {
 			r.touch("b")

@@ -110,7 +110,7 @@ func TestNothingIsPrunedOrGivenUpWhileTheLatestSnapshotIsArchived(t *testing.T) 
 	r.touch("a")
 	r.mustRun()
 	bucket.Set(filesFolder, glacier)
-	if _, err := Prune(t.Context(), r.used, 0); !errors.Is(err, errNotWhole) {
+	if _, err := Prune(t.Context(), r.cluster, r.used, 0); !errors.Is(err, errNotWhole) {
 		t.Errorf("a prune gave %v", err)
 	}
 	view, err := viewOf(t.Context(), r.used, r.reader("").snapshot)

@@ -74,11 +74,11 @@ func hasChange(ctx context.Context, h replay.History, txid lease.TXID, change []
 	return has, err
 }
 
-// drops says whether commits would go out of reach if the copy is, which may be none, took the place of was. In doubt they would.
+// drops says whether commits or tags would go out of reach if the copy is, which may be none, took the place of was. In doubt they would.
 func (a *auditor) drops(ctx context.Context, is, was entry) bool {
 	if was.Name == "" {
 		return false
 	}
 	continued, _ := continues(ctx, is, was, is.reader(a.place, newSmallFiles()))
-	return !continued
+	return !continued || a.dropsTags(ctx, is, was)
 }

@@ -212,7 +212,7 @@ func (c *chase) trouble() {
 	case 4:
 		c.snapshot()
 	case 5, 6, 7:
-		if _, err := Prune(c.Context(), c.place, 0); !errors.Is(err, errStarting) {
+		if _, err := Prune(c.Context(), c.cluster, c.place, 0); !errors.Is(err, errStarting) {
 			c.must(err)
 		}
 	case 8, 9, 10:
@@ -479,7 +479,7 @@ func TestAFenceStopsFollowersPassesAndPrunes(t *testing.T) {
 	c.must(err)
 	c.commits("a", 2)
 	_, runErr := c.run()
-	_, pruneErr := Prune(t.Context(), c.place, 0)
+	_, pruneErr := Prune(t.Context(), c.cluster, c.place, 0)
 	for _, err := range []error{c.followers[0].step(c.followers[0].ctx), runErr, pruneErr} {
 		if !errors.Is(err, errFenced) || !maps.Equal(marks, c.marks) {
 			t.Errorf("got %v, and the mark went from %v to %v", err, marks, c.marks)
@@ -575,14 +575,14 @@ func TestAPruneSaysWhatItCouldNotErase(t *testing.T) {
 	c.catchUp()
 	c.locked(func() { c.delete("erased", c.worker()) })
 	c.snapshot()
-	if pruned, err := Prune(t.Context(), c.place, 0); err != nil || pruned.Spared == 0 || len(pruned.Holds) != 1 {
+	if pruned, err := Prune(t.Context(), c.cluster, c.place, 0); err != nil || pruned.Spared == 0 || len(pruned.Holds) != 1 {
 		t.Errorf("beside a copy and a hold it gave %+v, %v", pruned, err)
 	}
 	c.place.slow.Unlock()
 	release()
 	c.followers[0].tasks.Wait()
 	c.round()
-	if pruned, err := Prune(t.Context(), c.place, 0); err != nil || pruned.Spared+len(pruned.Holds) > 0 {
+	if pruned, err := Prune(t.Context(), c.cluster, c.place, 0); err != nil || pruned.Spared+len(pruned.Holds) > 0 {
 		t.Errorf("afterwards it gave %+v, %v", pruned, err)
 	}
 }
@@ -715,7 +715,7 @@ func TestAFollowerThatCantStartBlocksNoPrune(t *testing.T) {
 	for _, parts := range []int{1, 1, 0} { // each is killed before its first tip
 		c.divide(parts)
 	}
-	_, refusal := Prune(t.Context(), c.place, 0)
+	_, refusal := Prune(t.Context(), c.cluster, c.place, 0)
 	_, named, _ := strings.Cut(fmt.Sprint(refusal), "delete these objects: ")
 	for key := range strings.SplitSeq(named, ", ") {
 		c.place.objects.Delete(key)

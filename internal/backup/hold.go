@@ -33,6 +33,8 @@ type Cut struct {
 	By   string   `json:"by,omitempty"` // whose hold has a copy of it, since followers delete their old tips
 	// Copy has that state itself, encoded, if the place took no hold.
 	Copy []byte `json:"copy,omitempty"`
+	// WithKept says that a restore brings back the deleted tenants that are kept too.
+	WithKept bool `json:"with_kept,omitempty"`
 }
 
 // Cut returns the snapshot's name.
@@ -89,7 +91,7 @@ func (c *Cut) carry(s Snapshot) (err error) {
 	s.Tips = slices.Clone(s.Tips)
 	for i, t := range s.Tips {
 		brief := *t
-		brief.Cluster, brief.Templates, s.Tips[i] = api.StoredCluster{}, nil, &brief
+		brief.Cluster, brief.Templates, brief.keptIndex, s.Tips[i] = api.StoredCluster{}, nil, keptIndex{}, &brief
 	}
 	c.Copy, err = encode(s)
 	return err

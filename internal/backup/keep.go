@@ -65,6 +65,9 @@ func keep(ctx context.Context, cluster *Cluster, place Place, source api.StoredC
 			}
 			continue
 		}
+		if time.Since(start) < stoppedAfter && slices.ContainsFunc(s.Tips, func(t *tip) bool { return len(t.Kept) > 0 && t.KeptAt.Before(wanted) }) {
+			continue // a prune would spare the deleted tenants that have been purged since
+		}
 		s.ID = idAfter(found.lastID(), s.Time)
 		inspect := contents
 		if !thorough && slices.ContainsFunc(found.ids, func(id string) bool { return dayOf(id) == dayOf(s.ID) }) {

@@ -1,22 +1,21 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
 	"log/slog"
+	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"paddock/api"
 	"paddock/internal/base/crypt"
-	"paddock/internal/base/lease"
 	"paddock/internal/base/parallel"
 	"paddock/internal/cluster"
-	"paddock/internal/storage"
 	"paddock/internal/worker/pages/pagefile"
 	"paddock/internal/worker/tenant/deleted"
 	"paddock/internal/worker/tenant/history"
@@ -25,23 +24,70 @@ import (
 
 // This file has what tags and legal holds ask of a backup. A live tenant's tags are among its files.
 
-// copyKept gives a snapshot the deleted tenants that the cluster keeps for their tags or for a legal hold. Their rows go
-// by the names of their records. It builds on the snapshot's present index of them.
-func (c *copier) copyKept(ctx context.Context, s *Snapshot, of scope) error {
+// A keptIndex has the deleted tenants that the cluster keeps for their tags or for a legal hold. Their rows go by the names of their records.
+type keptIndex struct {
+	Kept index `json:"kept,omitempty"`
+	// Unkept has the names of those that couldn't be read.
+	Unkept []string `json:"unkept,omitempty"`
+	// KeptAt is when their listing began, and KeptFor has the groups' tags of then. Release 0.6.0 noted neither.
+	KeptAt  time.Time       `json:"kept_at,omitzero"`
+	KeptFor []cluster.TagID `json:"kept_for,omitempty"`
+}
+
+// listedAt notes the cluster as it was before the listing.
+func (k *keptIndex) listedAt(now time.Time, record *cluster.Record) {
+	k.KeptAt, k.KeptFor = now, nil
+	for _, its := range record.Tags {
+		for _, g := range its {
+			k.KeptFor = append(k.KeptFor, g.ID)
+		}
+	}
+	slices.Sort(k.KeptFor)
+}
+
+// datedKept returns the snapshot's index. One from release 0.6.0 is taken to be as of the snapshot.
+func (s *Snapshot) datedKept() keptIndex {
+	k := s.keptIndex
+	if record, err := recordOf(s.Cluster); k.KeptAt.IsZero() && err == nil {
+		k.listedAt(s.Time, record)
+	}
+	return k
+}
+
+// A keptPass brings a [keptIndex] up to date.
+type keptPass struct {
+	*pass
+	record *cluster.Record
+	now    time.Time
+	// live returns a snapshot that has the live tenants.
+	live func() (*Snapshot, error)
+}
+
+// copyKept builds on the snapshot's present index of the deleted tenants.
+func (c *copier) copyKept(ctx context.Context, s *Snapshot, of scope, live func() (*Snapshot, error)) error {
+	source, err := c.cluster.describe(ctx, "follow/cluster")
+	if err != nil {
+		return err
+	}
 	base := slices.DeleteFunc(slices.Clone(s.Kept), func(p part) bool { return c.lost(p.key()) })
+	p := keptPass{pass: newPass(c, s, base), now: source.Time, live: live}
+	if p.record, err = recordOf(source); err != nil {
+		return err
+	}
 	listing, err := c.keptNames(ctx, of, base)
 	if err != nil {
 		return err
 	}
 	next, stop := iter.Pull2(base.entries(ctx, c.place))
 	defer stop()
-	earlier, p := cursor{next: next}, newPass(c, s, base)
-	s.Kept, s.Unkept = nil, nil
+	earlier := cursor{next: next}
+	s.keptIndex = keptIndex{}
+	s.listedAt(source.Time, p.record)
 	var open []row
 	for page, err := range listing {
 		var rows []row
-		if err == nil && len(page) > 0 {
-			rows, err = p.updateKept(ctx, page, &earlier)
+		if err == nil {
+			rows, err = p.update(ctx, page, &earlier)
 		}
 		for i := 0; i < len(rows) && err == nil; i++ {
 			if open = append(open, rows[i]); endsPart(rows[i].Name) {
@@ -52,7 +98,7 @@ func (c *copier) copyKept(ctx context.Context, s *Snapshot, of scope) error {
 			return err
 		}
 	}
-	return p.addPart(ctx, open, &s.Kept)
+	return cmp.Or(p.addPart(ctx, open, &s.Kept), c.setAside(ctx, s.ID, ofNoCopy(source), p.dropped))
 }
 
 // copyKeptBeside is copyKept for a snapshot of what followers have copied.
@@ -66,48 +112,103 @@ func copyKeptBeside(ctx context.Context, cluster *Cluster, place Place, s *Snaps
 	if c.takeTemplates(ctx, s.Templates, s.verified()) != nil { // whoever judges the snapshot finds that
 		return ctx.Err()
 	}
-	err = c.copyKept(ctx, s, scope{})
+	err = c.copyKept(ctx, s, scope{}, s.itself)
 	s.Templates = c.templates.all()
 	return err
 }
 
-func (p *pass) updateKept(ctx context.Context, page []api.Stored, earlier *cursor) ([]row, error) {
-	taken, err := earlier.takeThrough(page[len(page)-1].Name)
+func (s *Snapshot) itself() (*Snapshot, error) { return s, nil }
+
+// update returns the rows for a page of the listing, with those of the earlier ones up to there that must stay though it lacks them.
+func (p keptPass) update(ctx context.Context, page []api.Stored, earlier *cursor) ([]row, error) {
+	last := ""
+	if len(page) > 0 {
+		last = page[len(page)-1].Name
+	}
+	taken, err := earlier.takeThrough(last)
 	if err != nil {
 		return nil, err
 	}
-	had := map[string]entry{}
+	had, listed := map[string]entry{}, map[string]*api.Stored{}
 	for _, e := range taken {
-		had[e.Name] = e
+		had[e.Name], listed[e.Name] = e, nil
 	}
-	rows := make([]row, len(page))
-	var mu sync.Mutex
-	err = parallel.Times(ctx, namesAtOnce, len(page), func(ctx context.Context, i int) error {
-		listed, err := newEntry(row{Name: page[i].Name, Head: page[i].Head})
-		was := had[listed.Name]
-		if was.head.Tenant != listed.head.Tenant {
-			was = entry{}
-		}
-		if rows[i] = was.row; err != nil || p.unchanged(was, listed) {
-			return err
-		}
-		e, err := p.captureKept(ctx, listed, was)
-		switch {
-		case err == nil || errors.Is(err, errPartlyKept):
-			rows[i] = e.row
-		case api.CodeOf(err) == api.NotFound && p.cluster.hasDropped(ctx, listed):
-			rows[i], err = row{}, nil
-		}
+	for i := range page {
+		listed[page[i].Name] = &page[i]
+	}
+	rows, err := parallel.TryMap(ctx, namesAtOnce, slices.Sorted(maps.Keys(listed)), func(ctx context.Context, key string) (row, error) {
+		is, err := p.copyOf(ctx, listed[key], had[key])
 		if err == nil {
-			return nil
+			return is, nil
 		}
-		p.log.Error("a deleted tenant's tags can't be backed up", "tenant", deleted.NameIn(listed.Name), "error", err)
-		mu.Lock()
-		defer mu.Unlock()
-		p.next.Unkept = append(p.next.Unkept, deleted.NameIn(listed.Name))
-		return p.blame(ctx, err)
+		p.log.Error("a deleted tenant's tags can't be backed up", "tenant", deleted.NameIn(key), "error", err)
+		p.mu.Lock()
+		p.next.Unkept = append(p.next.Unkept, deleted.NameIn(key))
+		p.mu.Unlock()
+		return is, p.blame(ctx, err)
 	})
 	return slices.DeleteFunc(rows, func(r row) bool { return r.Name == "" }), err
+}
+
+// copyOf returns what is to follow was, even with an error. Either of the two may be none, and so may the result.
+func (p keptPass) copyOf(ctx context.Context, stored *api.Stored, was entry) (row, error) {
+	switch {
+	case stored == nil:
+		return p.unlisted(ctx, was)
+	case stored.Head == nil:
+		return was.row, errors.New("its record is damaged")
+	}
+	listed, err := newEntry(row{Name: stored.Name, Head: stored.Head})
+	base := was
+	if was.head.Tenant != listed.head.Tenant {
+		base = entry{}
+	}
+	if err != nil || p.unchanged(base, listed) {
+		return was.row, err
+	}
+	is, err := p.captureKept(ctx, listed, base)
+	switch {
+	case api.CodeOf(err) == api.NotFound && api.CodeOf(p.cluster.askKept(ctx, listed)) == api.NotFound:
+		return p.unlisted(ctx, was)
+	case err != nil && !errors.Is(err, errPartlyKept):
+		return was.row, err
+	case was.Name != "" && p.record.MayHaveLost(deleted.NameIn(was.Name)) && p.auditor.dropsTags(ctx, is, was):
+		was.Name = deleted.NameIn(was.Name)
+		p.drop(was)
+	}
+	return is.row, err
+}
+
+// unlisted lets a copy go only if the cluster has given that tenant up by right, or if it has nothing that must be kept.
+func (p keptPass) unlisted(ctx context.Context, was entry) (row, error) {
+	if was.Name == "" {
+		return row{}, nil
+	}
+	name := deleted.NameIn(was.Name)
+	s, err := p.live()
+	var live entry
+	if err == nil {
+		live, err = s.find(ctx, p.place, name)
+	}
+	if err != nil && !errors.Is(err, errNotListed) {
+		return was.row, err
+	}
+	lost, err := lostTags(ctx, p.place, p.record, p.now, was, live)
+	if held := p.record.LegalHolds[name] != nil && live.head.Tenant != was.head.Tenant; err != nil {
+		return was.row, err
+	} else if len(lost) == 0 && !held {
+		return row{}, nil
+	}
+	switch refusal := p.cluster.askKept(ctx, was); {
+	case api.CodeOf(refusal) == api.NotFound && !p.record.MayHaveLost(name):
+		return row{}, nil
+	case api.CodeOf(refusal) != api.NotFound && api.CodeOf(refusal) != api.OutOfRange: // with no error, the listing has only come too early
+		return was.row, refusal
+	}
+	if _, said := p.lastCopies.LoadOrStore(was.head.Tenant, true); !said {
+		p.log.Warn("storage has lost a deleted tenant that is still to be kept, so the backup keeps the last copy", "tenant", name, "tags", lost)
+	}
+	return was.row, nil
 }
 
 var errPartlyKept = errors.New("some of its history or its tags can't be read")
@@ -116,10 +217,10 @@ func keptPath(e entry) string {
 	return namePath(deleted.NameIn(e.Name)) + "/deleted/" + e.head.Tenant.String() + "?kept=true"
 }
 
-// hasDropped says whether a deleted tenant has been purged, or its last tag has ended.
-func (c *Cluster) hasDropped(ctx context.Context, e entry) bool {
+// askKept returns NOT_FOUND if a deleted tenant has been purged, or nothing keeps it any more, and OUT_OF_RANGE if storage has lost it.
+func (c *Cluster) askKept(ctx context.Context, e entry) error {
 	_, err := get[api.Stored](ctx, c, keptPath(e))
-	return api.CodeOf(err) == api.NotFound
+	return err
 }
 
 func (p *pass) captureKept(ctx context.Context, listed, was entry) (entry, error) {
@@ -178,18 +279,12 @@ type tagged struct {
 }
 
 func (r *Reader) tagsOf(ctx context.Context, name string) (all []tagged, _ error) {
-	copies, err := r.snapshot.namesakes(ctx, r.place, name)
+	copies, err := r.snapshot.copiesOf(ctx, r.place, name)
 	if err != nil {
 		return nil, err
 	}
-	live, err := r.snapshot.find(ctx, r.place, name)
-	switch {
-	case err == nil:
-		copies = append(copies, live)
-	case !errors.Is(err, errNotListed):
-		return nil, err
-	case len(copies) == 0:
-		return nil, elsewhere(ctx, r.place, name, err)
+	if len(copies) == 0 {
+		return nil, elsewhere(ctx, r.place, name, fmt.Errorf("%s: %w", name, errNotListed))
 	}
 	for _, e := range slices.Backward(copies) {
 		s, err := r.source(e)
@@ -253,99 +348,6 @@ func judgeTags(ctx context.Context, read pagefile.ReadFunc, now, passed pagefile
 		}
 	}
 	return err
-}
-
-// restoredCluster returns what a new cluster is to adopt. A group's tag stays only as far as the copies can stand for it,
-// since it would otherwise name other content than it did.
-func (v *View) restoredCluster(ctx context.Context, cut Cut) (api.StoredCluster, error) {
-	s, stored := v.snapshot, v.snapshot.Cluster
-	var record cluster.Record
-	if json.Unmarshal(stored.Record, &record) != nil || len(record.Tags) == 0 {
-		return stored, nil //nolint:nilerr // the workers refuse a record that can't be read
-	}
-	var missed []entry
-	for _, name := range s.Missed {
-		e, err := v.find(ctx, s, name)
-		if err != nil && !errors.Is(err, errNotListed) && !ruined(err) {
-			return stored, err
-		}
-		e.Name = name
-		missed = append(missed, e)
-	}
-	left, err := v.leftBehind(ctx, cut, &record)
-	unknown := len(s.Unkept) // nothing says which tags those have
-	if err != nil {          // which must not keep the live tenants from coming back
-		unknown += max(s.KeptTenants(), 1)
-	}
-	for group, its := range record.Tags {
-		its = slices.DeleteFunc(its, func(g cluster.GroupTag) bool { return !s.follows(g) })
-		for i := range its {
-			its[i].LeftBehind += left[its[i].ID] + unknown
-			for _, e := range missed {
-				if !storage.IsTemplate(e.Name) && !s.reaches(e, its[i]) {
-					its[i].Lacking = append(its[i].Lacking, e.Name)
-				}
-			}
-			its[i].Lacking = slices.Compact(slices.Sorted(slices.Values(its[i].Lacking)))
-		}
-		if record.Tags[group] = its; len(its) == 0 {
-			delete(record.Tags, group)
-		}
-	}
-	stored.Record, err = json.Marshal(record)
-	return stored, err
-}
-
-// leftBehind counts the deleted tenants that each group's tag covers.
-func (v *View) leftBehind(ctx context.Context, cut Cut, record *cluster.Record) (map[cluster.TagID]int, error) {
-	counts, seen := map[cluster.TagID]int{}, map[lease.TenantID]bool{}
-	count := func(e entry, deletedAt time.Time) {
-		t, _ := tags.Of(deleted.NameIn(e.Name), e.head, record) // one whose head can't be read has no tag that could be
-		t.DeletedAt, seen[e.head.Tenant] = deletedAt, true
-		for _, tag := range t.Tags(tags.Table{}, time.Time{}) {
-			counts[tag.ID]++
-		}
-	}
-	for e, err := range v.snapshot.Kept.entries(ctx, v.place) {
-		if err != nil {
-			return counts, err
-		}
-		count(e, e.DeletedAt)
-	}
-	if len(cut.Tips) == 0 {
-		return counts, nil
-	}
-	// Followers have only set aside those that were deleted after the last snapshot.
-	since, _ := time.Parse(idLayout, cut.Base) // or else there is none
-	asides, unread := Asides(ctx, v.place)
-	for _, aside := range slices.Backward(asides) {
-		for i := 0; i < len(aside.Aside) && !aside.Time.Before(since); i++ {
-			e, err := aside.find(ctx, v.place, aside.Aside[i])
-			if err != nil {
-				return counts, err
-			}
-			live, err := v.find(ctx, v.snapshot, e.Name)
-			if err != nil && !errors.Is(err, errNotListed) {
-				return counts, err
-			}
-			if live.head.Tenant != e.head.Tenant && !seen[e.head.Tenant] {
-				count(e, aside.Time)
-			}
-		}
-	}
-	return counts, unread
-}
-
-// legalHolds returns those that the cluster had when a snapshot was made.
-func (s *Snapshot) legalHolds() (map[string]*api.LegalHold, error) {
-	var record struct {
-		LegalHolds map[string]*api.LegalHold `json:"legal_holds"`
-	}
-	if len(s.Cluster.Record) == 0 {
-		return nil, nil
-	}
-	err := json.Unmarshal(s.Cluster.Record, &record)
-	return record.LegalHolds, err
 }
 
 // heldIn returns the name of a tenant under a legal hold of which a snapshot may have something that later ones lack, or "".

@@ -24,10 +24,13 @@ func TestARestoredClusterHasOnlyTheTagsThatItsCopiesStandFor(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	stored, err := view.restoredCluster(t.Context(), Cut{})
-	var restored cluster.Record
-	if err != nil || json.Unmarshal(stored.Record, &restored) != nil {
-		t.Fatal(err, string(stored.Record))
+	plan, err := view.restoration(t.Context(), record, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	restored := plan.record
+	if len(restored.LostTags) != 2 {
+		t.Errorf("the status would name %v", restored.LostTags)
 	}
 	if tags := restored.Tags[""]; len(restored.Tags) != 1 || len(tags) != 1 || tags[0].Name != "before" || !slices.Equal(tags[0].Lacking, []string{"unread"}) {
 		t.Errorf("it gets %+v", restored.Tags)

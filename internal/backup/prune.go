@@ -17,6 +17,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/parallel"
+	"paddock/internal/cluster"
 	"paddock/internal/worker/front/audit"
 )
 
@@ -54,8 +55,27 @@ func surplus(all []dated, days int) []dated {
 	return slices.DeleteFunc(slices.Clone(all), func(s dated) bool { return s.day == keep[0].day || slices.Contains(keep, s) })
 }
 
-// PruneIfDue prunes about once a day, since that reads every index that is kept.
-func PruneIfDue(ctx context.Context, place Place, days int) (Pruned, error) {
+// orders returns the cluster record by which a prune goes, and its time. It has every legal hold from before the call.
+// With no cluster, which must then be gone for good, it is the last that the place knows.
+func orders(ctx context.Context, c *Cluster, newest *Snapshot) (record *cluster.Record, now time.Time, err error) {
+	source := newest.Cluster
+	if c != nil {
+		if source, err = c.describe(ctx, "cluster"); err != nil {
+			return nil, now, fmt.Errorf("%w: %w", ErrHoldsUnknown, err)
+		}
+		if source.Storage != newest.Cluster.Storage {
+			return nil, now, fmt.Errorf("%w: the place is of the cluster %s, and not of %s", ErrHoldsUnknown, newest.Cluster.Storage, source.Storage)
+		}
+		if source.Unconfirmed {
+			return nil, now, errUnconfirmed
+		}
+	}
+	record, err = recordOf(source)
+	return record, source.Time, err
+}
+
+// PruneIfDue prunes about once a day, since that reads every index that is kept. It waits while the cluster record is unconfirmed.
+func PruneIfDue(ctx context.Context, c *Cluster, place Place, days int) (Pruned, error) {
 	all, err := dateAll(ctx, place)
 	if err != nil || len(surplus(all, days)) == 0 {
 		return Pruned{}, err
@@ -64,10 +84,15 @@ func PruneIfDue(ctx context.Context, place Place, days int) (Pruned, error) {
 	if err != nil {
 		return Pruned{}, err
 	}
-	holds, _ := found.newest.legalHolds() // or else the prune says what is wrong
+	record, _, err := orders(ctx, c, found.newest)
+	if errors.Is(err, errUnconfirmed) { // which the status reports
+		return Pruned{}, nil
+	} else if err != nil {
+		return Pruned{}, err
+	}
 	for _, s := range surplus(all, days) {
-		if held, err := heldIn(ctx, place, s.id, holds); held == "" || err != nil {
-			return prune(ctx, place, all, days)
+		if held, err := heldIn(ctx, place, s.id, record.LegalHolds); held == "" || err != nil {
+			return prune(ctx, c, place, all, days)
 		}
 	}
 	return Pruned{}, nil
@@ -83,16 +108,19 @@ type Pruned struct {
 	Holds  []string `json:"holds,omitempty"` // their keys
 	// LegalHolds has the id of each snapshot that would have gone but for a legal hold, and the tenant that has that.
 	LegalHolds map[string]string `json:"legal_holds,omitempty"`
+	// LastTags has the key of each aside that would have gone but for a tag which storage has lost, and that tag.
+	LastTags map[string]string `json:"last_tags,omitempty"`
 }
 
 // Prune deletes all snapshots but the latest and one for each of so many days before it, and then
 // whatever runs have written that those don't need. It refuses to delete what a legal hold keeps, and then fails once it has done the rest.
-func Prune(ctx context.Context, place Place, days int) (Pruned, error) {
+// It asks the cluster for the holds. A nil one is the operator's word that the cluster is gone.
+func Prune(ctx context.Context, c *Cluster, place Place, days int) (Pruned, error) {
 	all, err := dateAll(ctx, place)
 	if err != nil || len(all) == 0 {
 		return Pruned{}, err
 	}
-	pruned, err := prune(ctx, place, all, days)
+	pruned, err := prune(ctx, c, place, all, days)
 	if n := len(pruned.LegalHolds); n > 0 {
 		names := slices.Compact(slices.Sorted(maps.Values(pruned.LegalHolds)))
 		err = errors.Join(err, api.Errorf(api.Kept, "%d snapshots were not pruned, with all the tenants in them, since these are under a legal hold: %.500s", n, strings.Join(names, ", ")))
@@ -100,13 +128,17 @@ func Prune(ctx context.Context, place Place, days int) (Pruned, error) {
 	return pruned, err
 }
 
+// ErrHoldsUnknown means that the place's cluster couldn't be asked.
+var ErrHoldsUnknown = errors.New("nothing is pruned until the cluster has said which legal holds it has")
+
 var (
-	errStarting = errors.New("nothing is pruned while `paddock backup run --follow` is starting: try again once that runs, or has been stopped")
-	errBlocked  = errors.New("no tenant's files were erased")
-	errNotWhole = errors.New("nothing is pruned while the latest snapshot isn't whole, so run a backup first")
+	errUnconfirmed = api.Errorf(api.Kept, "nothing is pruned while the cluster's settings may have gone back with its storage, and may lack a legal hold: check them, and run `paddock migrate confirm`")
+	errStarting    = errors.New("nothing is pruned while `paddock backup run --follow` is starting: try again once that runs, or has been stopped")
+	errBlocked     = errors.New("no tenant's files were erased")
+	errNotWhole    = errors.New("nothing is pruned while the latest snapshot isn't whole, so run a backup first")
 )
 
-func prune(ctx context.Context, place Place, all []dated, days int) (_ Pruned, failure error) {
+func prune(ctx context.Context, c *Cluster, place Place, all []dated, days int) (_ Pruned, failure error) {
 	defer func() {
 		if errors.Is(failure, errNotWhole) { // only a full pass would find that
 			failure = errors.Join(failure, AskForFullPass(ctx, place))
@@ -121,11 +153,19 @@ func prune(ctx context.Context, place Place, all []dated, days int) (_ Pruned, f
 		return Pruned{}, fmt.Errorf("%w. If it was killed, delete these objects: %s", errStarting, strings.Join(claims, ", "))
 	}
 	p := &pruning{place: place, needed: keySet{}, latest: keep[0].id, newest: found.newest}
+	if p.record, p.now, err = orders(ctx, c, found.newest); err != nil {
+		return Pruned{}, err
+	}
 	if p.present, err = contents(ctx, place, slog.New(slog.DiscardHandler)); err != nil {
 		return Pruned{}, err
 	}
 	if err := p.need(ctx, "", p.newest, true); err != nil {
 		return Pruned{}, err
+	}
+	for _, t := range p.newest.Tips { // a follower builds on its own, even if a snapshot has later ones
+		if err := p.need(ctx, t.key(), &Snapshot{keptIndex: t.keptIndex}, false); err != nil {
+			return Pruned{}, err
+		}
 	}
 	for _, d := range keep {
 		if err := p.needSnapshot(ctx, d.id); err != nil {
@@ -138,7 +178,7 @@ func prune(ctx context.Context, place Place, all []dated, days int) (_ Pruned, f
 		run, _, _ := strings.Cut(id, "-")
 		return ok && len(keep) > days && run <= keep[days].id
 	}
-	if err := p.needLegallyHeld(ctx, all, isOldAside); err != nil {
+	if err := p.needKept(ctx, all, isOldAside); err != nil {
 		return Pruned{}, err
 	}
 	isSpentAside := func(key string) bool { return isOldAside(key) && !p.needed.has(key) }
@@ -195,6 +235,8 @@ type pruning struct {
 	needed  keySet
 	latest  string // the id of the last snapshot, when the pruning began
 	newest  *Snapshot
+	record  *cluster.Record // see [orders]
+	now     time.Time
 	Pruned
 
 	mu      sync.Mutex // for needed and blocked, while asides are read
@@ -246,26 +288,31 @@ func (p *pruning) needSnapshot(ctx context.Context, id string) error {
 	return p.need(ctx, snapshotKey(id), s, id == p.latest) // the newest has less than that, while a follower repairs a loss
 }
 
-// needLegallyHeld spares the snapshots and the asides that a legal hold keeps. One that can't be read has nothing left to keep.
-func (p *pruning) needLegallyHeld(ctx context.Context, all []dated, isOldAside func(key string) bool) error {
-	holds, err := p.newest.legalHolds()
-	if err != nil || len(holds) == 0 {
-		return err
-	}
+// needKept spares the snapshots and the asides that a legal hold keeps, and the asides that have the last copy of a tag.
+// One that can't be read has nothing left to keep.
+func (p *pruning) needKept(ctx context.Context, all []dated, isOldAside func(key string) bool) error {
 	ids, err := asideIDs(ctx, p.place)
 	if err != nil {
 		return err
 	}
-	ids, p.LegalHolds = slices.DeleteFunc(ids, func(id string) bool { return !isOldAside(snapshotKey(id)) }), map[string]string{}
+	ids = slices.DeleteFunc(ids, func(id string) bool { return !isOldAside(snapshotKey(id)) })
 	for _, s := range all {
 		if !p.needed.has(snapshotKey(s.id)) {
 			ids = append(ids, s.id)
 		}
 	}
+	p.LegalHolds, p.LastTags = map[string]string{}, map[string]string{}
 	for _, id := range ids {
-		name, err := heldIn(ctx, p.place, id, holds)
+		name, err := heldIn(ctx, p.place, id, p.record.LegalHolds)
 		if name != "" {
-			p.LegalHolds[id], err = name, p.needSnapshot(ctx, id)
+			p.LegalHolds[id] = name
+		} else if err == nil && asideID.MatchString(id) {
+			if name, err = p.lastTagIn(ctx, id); name != "" {
+				p.LastTags[snapshotKey(id)] = name
+			}
+		}
+		if name != "" {
+			err = p.needSnapshot(ctx, id)
 		}
 		if err != nil && !destroyed(err) {
 			return err

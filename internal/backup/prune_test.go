@@ -19,7 +19,7 @@ func TestAPruneErasesNoFileWhileASnapshotThatItKeepsCantBeRead(t *testing.T) {
 	r.mustRun()
 	r.place.objects.Delete(r.place.keys(asidePrefix)[0]) // so that only the first snapshot needs its files
 	data, _ := r.place.objects.LoadAndDelete(part)
-	if _, err := Prune(t.Context(), r.place, 1); !errors.Is(err, errBlocked) || !strings.Contains(err.Error(), snapshotKey(first)) {
+	if _, err := Prune(t.Context(), r.cluster, r.place, 1); !errors.Is(err, errBlocked) || !strings.Contains(err.Error(), snapshotKey(first)) {
 		t.Errorf("the prune gave %v", err)
 	}
 	r.place.objects.Store(part, data)
@@ -58,7 +58,7 @@ func TestAPruneDoesNotReportAnAsideAsAHold(t *testing.T) {
 	if len(keys) != 1 || !regexp.MustCompile(`^restores/[\w-]+$`).MatchString(keys[0]) {
 		t.Fatalf("the holds are %v", keys)
 	}
-	if pruned, err := Prune(t.Context(), r.place, 30); err != nil || len(pruned.Holds) > 0 {
+	if pruned, err := Prune(t.Context(), r.cluster, r.place, 30); err != nil || len(pruned.Holds) > 0 {
 		t.Errorf("a prune gave %+v, %v", pruned, err)
 	}
 }

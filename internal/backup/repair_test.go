@@ -157,7 +157,7 @@ func TestATenantWhoseLostFileIsNotBackYetCountsAsDamaged(t *testing.T) {
 		if result, _ := c.trySnapshot(); !slices.Contains(result.Missed, "cold") {
 			t.Errorf("a snapshot gave %+v", result)
 		}
-		if pruned, err := Prune(t.Context(), c.place, 0); !errors.Is(err, errNotWhole) {
+		if pruned, err := Prune(t.Context(), c.cluster, c.place, 0); !errors.Is(err, errNotWhole) {
 			t.Errorf("a prune gave %+v, %v", pruned, err)
 		}
 		c.divide(1)
@@ -180,7 +180,7 @@ func TestWhileALossIsBeingMendedTheLastWholeSnapshotIsKeptAndOffered(t *testing.
 	if _, err := Load(t.Context(), c.place, ""); err == nil || !strings.Contains(err.Error(), "--snapshot") {
 		t.Errorf("asking for the newest gave %v", err)
 	}
-	if pruned, err := Prune(t.Context(), c.place, 0); err == nil || !strings.Contains(err.Error(), "run a backup first") {
+	if pruned, err := Prune(t.Context(), c.cluster, c.place, 0); err == nil || !strings.Contains(err.Error(), "run a backup first") {
 		t.Errorf("a prune gave %+v, %v", pruned, err)
 	}
 	c.must(c.holds(ids[0], c.tenants))

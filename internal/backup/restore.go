@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,11 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/backoff"
+	"paddock/internal/base/level"
+	"paddock/internal/base/parallel"
+	"paddock/internal/clients/delivery"
+	"paddock/internal/cluster"
+	"paddock/internal/storage"
 	"paddock/internal/storage/s3"
 	"paddock/internal/worker/restore"
 )
@@ -34,7 +40,11 @@ func OpenForWorker(ctx context.Context, location, keyPlace string, keys *api.Buc
 	if err != nil {
 		return nil, err
 	}
-	view.giveUp(without)
+	if view.giveUp(without); cut.WithKept {
+		if view.kept, err = view.loadKept(ctx); err != nil {
+			return nil, err
+		}
+	}
 	view.keys, err = viewKeys(ctx, WithKeys(place, keyPlace), keys)
 	return view, err
 }
@@ -65,6 +75,8 @@ type Restore struct {
 	Fenced bool
 	// Rival is the id of any other cluster whose restore had fenced the place.
 	Rival string
+	// LeftBehind counts the deleted tenants that are kept, and that only the place will have.
+	LeftBehind int
 	// Unsound is set at the end. It has the names that were restored as the backup has them, but that it never had whole.
 	Unsound []Problem
 
@@ -72,6 +84,8 @@ type Restore struct {
 	without []string
 	place   Place
 	by      string
+
+	awaitedKeys map[string]cluster.OwnKey
 }
 
 // BeginRestore has a new cluster serve a backup's tenants, and copy them. They keep their ids, limits, keys and history.
@@ -120,7 +134,7 @@ func BeginRestore(ctx context.Context, cluster *Cluster, place Place, o RestoreO
 			return nil, fmt.Errorf("can't tell the place what is given up (if it is read-only, add --no-fence): %w", err)
 		}
 	}
-	if order.StoredCluster, err = view.restoredCluster(ctx, r.Cut); err != nil {
+	if err := r.complete(ctx, view, WithKeys(place, keyPlace), &order); err != nil {
 		return nil, err
 	}
 	order.DryRun = false
@@ -130,6 +144,76 @@ func BeginRestore(ctx context.Context, cluster *Cluster, place Place, o RestoreO
 	cluster.token = r.Admin.Token
 	_, _ = r.renewFence(ctx) // the token must be shown whatever happens, and the end does this again
 	return r, nil
+}
+
+// complete gives the order its cluster record, and leaves out the tenants that have been shredded since the snapshot.
+func (r *Restore) complete(ctx context.Context, view *View, keyed Place, order *api.Rebuild) error {
+	if !r.Repeated && level.Has(level.Fifth) || r.Cut.WithKept {
+		kept, err := view.loadKept(ctx)
+		if err != nil && !ruined(err) { // which must not keep the live tenants from coming back
+			return err
+		}
+		view.kept, r.Cut.WithKept = kept, r.Cut.WithKept || err == nil
+	}
+	last, err := lastRecord(ctx, r.place, r.Snapshot)
+	if err != nil {
+		return err
+	}
+	later, err := recordOf(last)
+	if err != nil {
+		return err
+	}
+	without, err := givenUp(ctx, r.place, r.by)
+	if err != nil {
+		return err
+	}
+	plan, err := view.restoration(ctx, later, slices.Compact(slices.Sorted(slices.Values(append(without, r.without...)))))
+	if err == nil && later.Encrypts() && (!last.Time.Equal(r.Snapshot.Cluster.Time) || len(r.Snapshot.Missed) > 0) {
+		err = view.upholdKeys(ctx, keyed, &plan)
+	}
+	if err != nil {
+		return err
+	}
+	if later.Encrypts() && !plan.record.Encrypts() { // the restore brings all the keys
+		plan.record.KeyChanges.Note(storage.RecordName)
+	}
+	r.LeftBehind, r.awaitedKeys, plan.record.KeyBackups = plan.leftBehind, plan.record.AwaitedKeys, later.KeyBackups
+	order.StoredCluster, order.Without = r.Snapshot.Cluster, slices.Concat(order.Without, plan.shredded)
+	order.Record, err = json.Marshal(plan.record)
+	return err
+}
+
+// Encrypt gives their master keys back to the tenants that got one after the snapshot. It returns their names.
+func (r *Restore) Encrypt(ctx context.Context) ([]string, error) {
+	const atOnce = 4
+	names := slices.Sorted(maps.Keys(r.awaitedKeys))
+	failures := make([]error, len(names))
+	err := parallel.Times(ctx, atOnce, len(names), func(ctx context.Context, i int) error {
+		if err := r.cluster.encryptIfPlain(ctx, names[i], r.awaitedKeys[names[i]]); err != nil {
+			failures[i] = fmt.Errorf("%s takes no SQL until `paddock tenant key set %[1]s %s` has run, which failed: %w", names[i], r.awaitedKeys[names[i]].KMS, err)
+		}
+		return nil
+	})
+	return names, errors.Join(append(failures, err)...)
+}
+
+// encryptIfPlain leaves alone a tenant that has got any key meanwhile, and a later one of its name.
+func (c *Cluster) encryptIfPlain(ctx context.Context, name string, order cluster.OwnKey) error {
+	stored, err := get[api.Stored](ctx, c, namePath(name))
+	if api.CodeOf(err) == api.TenantNotFound {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	e, err := newEntry(row{Name: name, Head: stored.Head})
+	if err != nil || e.head.Tenant.String() != order.Tenant || e.manifest().Encrypted() {
+		return err
+	}
+	body, err := json.Marshal(api.MasterKey{KMS: order.KMS})
+	if err == nil {
+		_, err = c.sender.Send(ctx, &delivery.Request{Method: http.MethodPut, Path: "/v1/tenants/" + name + "/key", Token: c.token, Body: body, Repeatable: true})
+	}
+	return err
 }
 
 // freeze chooses the cut. It fences the place only for a cluster that will take the restore, and so never for the one that is backed up there.

@@ -293,7 +293,7 @@ func (r *rig) mustRun() Result {
 
 func (r *rig) prune() {
 	r.Helper()
-	_, err := Prune(r.Context(), r.used, 0)
+	_, err := Prune(r.Context(), r.cluster, r.used, 0)
 	r.must(err)
 }
 

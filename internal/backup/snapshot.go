@@ -19,6 +19,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/base/wire"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages"
@@ -30,10 +31,17 @@ const (
 	format = 3
 	// keptFormat is that of snapshots and tips from level 4. An earlier release would prune what [Snapshot.Kept] and legal holds keep.
 	keptFormat = 4
+	// followedKeptFormat is theirs from level 5. Release 0.6.0 would prune what a tip's [keptIndex] needs, and the last copies of tags.
+	followedKeptFormat = 5
 )
 
 // formatNow returns that of a snapshot or a tip. It is asked after the cluster record has been read.
-func formatNow() int { return keptFormat }
+func formatNow() int {
+	if level.Has(level.Fifth) {
+		return followedKeptFormat
+	}
+	return keptFormat
+}
 
 // A Snapshot is the result of one pass over a cluster. Each tenant in it is as it was at some moment of
 // that pass, with its history. Or it is what followers had copied at one moment.
@@ -46,9 +54,7 @@ type Snapshot struct {
 	Tenants index             `json:"tenants"`
 	// Templates and the cluster record are read after the tenants, and so have all that those need.
 	Templates index `json:"templates"`
-	// Kept has the deleted tenants that the cluster keeps for their tags or for a legal hold, and Unkept the names of those that couldn't be read.
-	Kept   index    `json:"kept,omitempty"`
-	Unkept []string `json:"unkept,omitempty"`
+	keptIndex
 	// Missed are the tenants that couldn't be read. Each is as in the snapshot before, if it was in that.
 	Missed []string `json:"missed,omitempty"`
 	// Owed are the deleted tenants whose last commits couldn't be read. They aren't in the snapshot.
@@ -378,8 +384,8 @@ func loadSnapshot(ctx context.Context, place Place, key string) (*Snapshot, erro
 }
 
 func checkFormat(key string, found int) error {
-	if found < 1 || found > keptFormat {
-		return fmt.Errorf("%s has format %d, and this release reads formats up to %d", key, found, keptFormat)
+	if found < 1 || found > followedKeptFormat {
+		return fmt.Errorf("%s has format %d, and this release reads formats up to %d", key, found, followedKeptFormat)
 	}
 	return nil
 }

@@ -55,6 +55,8 @@ type tip struct {
 	// These are read after the tenants, as a snapshot's are.
 	Cluster   api.StoredCluster `json:"cluster"`
 	Templates index             `json:"templates"`
+	// Only the first part has this, from level 5. It is some seconds older than the rest.
+	keptIndex
 }
 
 func (t *tip) key() string { return withRun(t.claim.key(), t.Run) }
@@ -195,7 +197,7 @@ func (s *Snapshot) with(tips []*tip) *Snapshot {
 		return s
 	}
 	now := &Snapshot{Format: max(format, s.Format), Base: s.ID, Pass: s.pass(), Time: tips[0].Time, Tips: tips, unsaved: true}
-	now.Kept, now.Unkept = s.Kept, s.Unkept // which only a snapshot brings up to date
+	now.keptIndex = s.datedKept()
 	if weights[nil] > 0 {
 		now.Time, now.Cluster, now.Tenants, now.Templates, now.Verified = s.Time, s.Cluster, s.Tenants, s.Templates, s.Verified
 		now.miss(nil, s.Missed, s.Owed)
@@ -205,6 +207,9 @@ func (s *Snapshot) with(tips []*tip) *Snapshot {
 		now.miss(t, t.Missed, t.Owed)
 		if t.Time.Before(now.Time) {
 			now.Time = t.Time
+		}
+		if t.KeptAt.After(now.KeptAt) {
+			now.keptIndex = t.keptIndex
 		}
 		if t.Cluster.Version >= now.Cluster.Version {
 			now.Cluster = t.Cluster

@@ -9,6 +9,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/feed/outbox"
 	"paddock/internal/worker/pages"
+	"paddock/internal/worker/pages/pagefile"
 	"paddock/internal/worker/record"
 	"paddock/internal/worker/tenant/settings"
 )
@@ -48,7 +49,8 @@ type copied struct {
 	content uint64        // a hash of that head's
 	// settings has hashes of the [settings.Promised] of that head, and of the last that its log has.
 	settings  [2]uint64
-	orders    uint64 // for its tags, in that head
+	orders    uint64         // for its tags, in that head
+	table     pagefile.Block // of those
 	end       lease.Pos
 	lease     lease.Number // under which the log was last seen to end there
 	bytes     int64
@@ -125,7 +127,7 @@ func (t *tracker) has(e entry, round uint64) {
 	settings := xxh3.Hash(settings.Promised(e.head.Settings))
 	*c = copied{
 		id: e.head.Tenant, born: e.head.Born, version: e.head.Version, content: contentHash(e.head), settings: [2]uint64{settings, settings},
-		encrypted: e.manifest().Encrypted(), orders: e.manifest().Tags.Orders, end: e.head.Checkpoint(), lease: e.head.Lease, batch: t.batch, round: round, tenure: c.tenure,
+		encrypted: e.manifest().Encrypted(), orders: e.manifest().Tags.Orders, table: e.manifest().Tags.Table, end: e.head.Checkpoint(), lease: e.head.Lease, batch: t.batch, round: round, tenure: c.tenure,
 	}
 	c.see(e.head)
 	c.extend(e.Log)
@@ -190,11 +192,11 @@ func (t *tracker) touch(name string) {
 	}
 }
 
-// doubted returns the names whose pending pieces don't show by themselves that they keep every commit which the place has.
+// doubted returns the names whose pending pieces don't show by themselves that they keep every commit and tag which the place has.
 func (t *tracker) doubted() (names []string) {
 	for name, was := range t.before {
 		if p := t.pending[name]; was.exists() && p.standsAlone() || t.superseded[name] != nil {
-			if e, err := newEntry(p.row); err != nil || !e.passes(was.id, was.end) {
+			if e, err := newEntry(p.row); err != nil || !e.passes(was.id, was.end) || was.table != (pagefile.Block{}) && was.table != e.manifest().Tags.Table {
 				names = append(names, name)
 			}
 		}

@@ -27,6 +27,7 @@ type View struct {
 	source
 	snapshot *Snapshot
 	keys     viewedKeys // set only for a worker
+	kept     viewedKept // likewise
 	plans    func() map[string]*migrate.Plan
 	without  []string // what a restore has given up
 	retired  sync.Map // for each template that a tenant has named, a bool
@@ -76,13 +77,17 @@ func (v *View) Splits() (names []string) {
 // Find implements [restore.Backup].
 func (v *View) Find(ctx context.Context, name string) (restore.Found, bool, error) {
 	// Long SQL reads its pages from a locked thread, on which the coroutines of a merge would end the process.
-	var e entry
+	var f restore.Found
 	var apart errgroup.Group
 	apart.Go(func() (err error) {
+		var e entry
 		if e, err = v.find(ctx, v.snapshot, name); err == nil {
 			e, err = v.redirected(ctx, e)
 		} else if errors.Is(err, errNotListed) && storage.IsTemplate(name) {
 			e, err = v.findRestored(ctx, name)
+		}
+		if err == nil || errors.Is(err, errNotListed) && v.kept.byName[name] != nil {
+			f, err = v.withKept(ctx, name, e)
 		}
 		return err
 	})
@@ -90,15 +95,15 @@ func (v *View) Find(ctx context.Context, name string) (restore.Found, bool, erro
 	if errors.Is(err, errNotListed) {
 		return restore.Found{}, false, nil
 	}
-	return v.found(e), err == nil, v.explain(err)
+	return f, err == nil, v.explain(err)
 }
 
 // After implements [restore.Backup].
 func (v *View) After(ctx context.Context, templates bool, name string) iter.Seq2[restore.Found, error] {
-	all := v.tenants(ctx, v.snapshot, name+"\x00")
-	if templates {
-		all = entries(filter(v.index(ctx, v.snapshot.Templates, name+"\x00"), func(p piece) bool { return !isRetired(p.Name) }))
+	if !templates {
+		return v.amongKept(ctx, name, v.tenants(ctx, v.snapshot, name+"\x00"))
 	}
+	all := entries(filter(v.index(ctx, v.snapshot.Templates, name+"\x00"), func(p piece) bool { return !isRetired(p.Name) }))
 	return func(yield func(restore.Found, error) bool) {
 		for e, err := range all {
 			if err == nil {

@@ -31,7 +31,7 @@ type GroupTag struct {
 	Until   time.Time `json:"until,omitzero"`
 	// Lacking has the tenants that came back from a backup without all their commits up to that time, in order.
 	Lacking []string `json:"lacking,omitempty"`
-	// LeftBehind counts its deleted tenants that stayed in a backup when the cluster was restored.
+	// LeftBehind counts its tenants that may have stayed in a backup when the cluster was restored.
 	LeftBehind int `json:"left_behind,omitempty"`
 }
 
@@ -175,4 +175,17 @@ func with[V any](m map[string]V, key string, value V) map[string]V {
 	}
 	m[key] = value
 	return m
+}
+
+// NoteLeftBehind takes the counts from a later run of a restore, which may have given up more tenants.
+func (r *Record) NoteLeftBehind(counted map[string][]GroupTag) {
+	r.Tags = maps.Clone(r.Tags)
+	for group, its := range counted {
+		for _, g := range its {
+			if own := r.Tag(group, g.Name); own != nil && own.ID == g.ID && own.LeftBehind < g.LeftBehind {
+				r.Tags[group] = slices.Clone(r.Tags[group])
+				r.Tag(group, g.Name).LeftBehind = g.LeftBehind
+			}
+		}
+	}
 }

@@ -71,6 +71,8 @@ type Record struct {
 	Series map[uint64]Backup `json:"series,omitempty"`
 	// Restore says where that snapshot is.
 	Restore *Restore `json:"restore,omitempty"`
+	// AwaitedKeys goes by tenants' names: see [Record.AwaitKey].
+	AwaitedKeys map[string]OwnKey `json:"awaited_keys,omitempty"`
 	// Used says that a creation has begun, so that no restore can (B1).
 	Used bool `json:"used,omitempty"`
 

@@ -90,3 +90,14 @@ func (r *Records) MarkUsed(ctx context.Context) (*Record, error) {
 	}
 	return r.Current(), nil
 }
+
+// An OwnKey is the order to give a tenant a master key of its own.
+type OwnKey struct {
+	Tenant string `json:"id"`
+	KMS    string `json:"kms"`
+}
+
+// AwaitKey notes such an order from after the snapshot that is restored. The tenant takes no SQL while it is plain.
+func (r *Record) AwaitKey(name string, order OwnKey) {
+	r.AwaitedKeys = with(r.AwaitedKeys, name, order)
+}

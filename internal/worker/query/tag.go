@@ -48,7 +48,7 @@ func (c choice) checkWhole() error {
 	if c.leftBehind == 0 {
 		return nil
 	}
-	return api.Errorf(api.OutOfRange, "this cluster was restored from a backup, and so the tag lacks %d deleted tenants, which only the old place has. "+
+	return api.Errorf(api.OutOfRange, "this cluster was restored from a backup, and so the tag may lack %d tenants that were deleted or given up, which only the old place has. "+
 		"All the others have been read: to ask for just those, list them with --tenants", c.leftBehind)
 }
 

@@ -11,6 +11,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/base/timing"
 	"paddock/internal/storage"
+	"paddock/internal/worker/tenant/deleted"
 )
 
 // adoptionsAtOnce bounds the tenants whose last records are in memory.
@@ -41,6 +42,9 @@ func (r *Restorer) adopt(ctx context.Context, from *source, f Found) (storage.En
 		if err := r.adoptTemplate(ctx, from, f); err != nil {
 			return storage.Entry{}, err
 		}
+		if err := r.adoptKept(ctx, from, f); err != nil {
+			return storage.Entry{}, err
+		}
 		return r.contend(ctx, from, f)
 	})
 }
@@ -61,6 +65,30 @@ func (r *Restorer) adoptTemplate(ctx context.Context, from *source, f Found) err
 		r.templates.Store(name, true)
 	}
 	return nil
+}
+
+// adoptKept makes the records of a name's deleted tenants. It comes before the name's head, so whoever has read that finds them all.
+func (r *Restorer) adoptKept(ctx context.Context, from *source, f Found) error {
+	for _, k := range f.Kept {
+		if err := r.adoptTemplate(ctx, from, k); err != nil && !errors.Is(err, ErrDamaged) { // its copying reports that
+			return err
+		}
+		t := deleted.Tenant{Name: k.Name, Head: k.Head, At: k.Deletion.At, OnlyTags: k.Deletion.OnlyTags}
+		if err := deleted.Restore(ctx, r.Storage, t, k.Deletion.Before, !from.leavesOut(k)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// tombstone returns the head of a name whose live tenant is none, or is left out. The janitor removes whatever was copied of that.
+func (f Found) tombstone() lease.Head {
+	head := lease.Head{Deleted: true, Content: lease.Content{SweepAt: 1}}
+	if len(f.Kept) > 0 {
+		last := f.Kept[len(f.Kept)-1].Head
+		head.Tenant, head.Born = last.Tenant, last.Born
+	}
+	return head
 }
 
 // contend leaves the work to a rival that has claimed the name. Each is given twice as long as the last, so that a slow one gets through.
@@ -97,8 +125,8 @@ func (r *Restorer) publishFirst(ctx context.Context, from *source, f Found, n le
 		}
 		return n, err
 	})
-	if from.leavesOut(f) { // the janitor removes whatever was copied
-		head = lease.Head{Deleted: true, Content: lease.Content{SweepAt: 1}}
+	if from.leavesOut(f) || f.Head.Deleted {
+		head = f.tombstone()
 	} else {
 		head.Content, err = r.cfg.Revive(ctx, f, claim)
 		head = f.cold(n, head.Content)

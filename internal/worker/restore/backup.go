@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"strings"
+	"time"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
@@ -42,6 +44,25 @@ type Found struct {
 	// Lagging is set if the copy may lack the rollback of a migration. It turns the settings after the last record into those to restore.
 	Lagging func(settings []byte) []byte
 	Data
+	// Kept has the name's deleted tenants that are kept, the earliest first. If it has no live one, Head is only Deleted.
+	Kept []Found
+	// Deletion is set in each of those.
+	Deletion *Deletion
+}
+
+// A Deletion is what the record of a deleted tenant has beside its head. See package deleted.
+type Deletion struct {
+	At       time.Time
+	OnlyTags bool
+	Before   lease.Number
+}
+
+// tenants returns all of the name's, the earliest first.
+func (f Found) tenants() []Found {
+	if f.Head.Deleted {
+		return f.Kept
+	}
+	return append(slices.Clip(f.Kept), f)
 }
 
 // Last returns the txid of its last record, or the head's if none follows that.
@@ -53,4 +74,11 @@ type Data interface {
 	ReadFile(ctx context.Context, file string) ([]byte, error)
 	// ReadAt fills dst from a file. The blocks of a file have checksums of their own.
 	ReadAt(ctx context.Context, file string, offset int64, dst []byte) error
+}
+
+func (f Found) allFiles() (all []storage.File) {
+	for _, t := range f.tenants() {
+		all = append(all, t.Files...)
+	}
+	return all
 }

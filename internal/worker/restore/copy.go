@@ -40,7 +40,7 @@ type copier struct {
 	writes    *pace.Gate
 	memory    *semaphore.Weighted
 	templates sync.Map // for each that was copied, or is damaged, a func() error
-	lacking   sync.Map // for each name of a batch that isn't through, the []storage.File that are yet to be stored
+	lacking   sync.Map // for the id of each tenant of a batch that isn't through, the []storage.File that are yet to be stored
 }
 
 func (r *Restorer) newCopier(from *source) *copier {
@@ -56,8 +56,21 @@ const (
 	keptAsIs                // it was to be left out, but had come into use
 )
 
-// restore copies a name, after its template. It tries a few times, since a busy tenant's lease may change meanwhile.
+// restore copies a name: its live tenant, whose outcome it returns, and then the deleted ones.
 func (c *copier) restore(ctx context.Context, f Found) (result outcome, err error) {
+	if f.Head.Deleted {
+		err = c.write(ctx, func() error { _, err := c.adopt(ctx, c.from, f); return err })
+	} else {
+		result, err = c.restoreOne(ctx, f)
+	}
+	for i := 0; i < len(f.Kept) && err == nil; i++ {
+		_, err = c.restoreOne(ctx, f.Kept[i])
+	}
+	return result, err
+}
+
+// restoreOne copies a key, a template, or a tenant after its template. It tries a few times, since a busy tenant's lease may change meanwhile.
+func (c *copier) restoreOne(ctx context.Context, f Found) (result outcome, err error) {
 	if storage.IsKey(f.Name) {
 		if err = c.restoreKey(ctx, f.Name); errors.Is(err, ErrDamaged) && c.from.givesUpKey(f.Name) {
 			err = nil
@@ -75,10 +88,10 @@ func (c *copier) restore(ctx context.Context, f Found) (result outcome, err erro
 		}
 	}
 	lacking := slices.Clone(f.Files)
-	if left, ok := c.lacking.LoadAndDelete(f.Name); ok { // or a place that often fails would never let a large tenant through
+	if left, ok := c.lacking.LoadAndDelete(f.Head.Tenant); ok { // or a place that often fails would never let a large tenant through
 		lacking = left.([]storage.File)
 	}
-	defer func() { c.lacking.Store(f.Name, lacking) }()
+	defer func() { c.lacking.Store(f.Head.Tenant, lacking) }()
 	for failures := range nameTries.Tries(ctx) {
 		if result, err = c.try(ctx, f, &lacking); err == nil || errors.Is(err, ErrDamaged) || failures == 5 {
 			break
@@ -111,7 +124,7 @@ func (c *copier) restoreTemplate(ctx context.Context, template pagefile.Owner) e
 // It looks at the name again afterwards, since a purge or an expiry may have come before a file did (B5).
 func (c *copier) try(ctx context.Context, f Found, lacking *[]storage.File) (outcome, error) {
 	state, err := c.Storage.Read(ctx, f.Name)
-	givenUp, untouched := c.from.leavesOut(f), state.Head.Lease == 0
+	givenUp, untouched := c.from.leavesOut(f), state.Head.Lease == 0 && f.Deletion == nil
 	wanted, head := !givenUp, state.Head
 	if err == nil && !untouched {
 		head, wanted, err = c.wanted(ctx, f)
@@ -250,8 +263,7 @@ func (c *copier) tidy(ctx context.Context, f Found, head lease.Head, wanted bool
 		if err != nil {
 			return err
 		}
-		floor := f.floor()
-		return pagefile.DeleteWrittenBy(ctx, c.Storage, f.Name, state.Promised, func(n lease.Number) bool { return n < floor })
+		return pagefile.DeleteWrittenBy(ctx, c.Storage, f.Name, state.Promised, f.wrote)
 	}
 	expired := func(head lease.Head) bool { // a writer leaves history, and so has the janitor come anyway
 		return head.Exists() && head.Cold() && head.Tenant == f.Head.Tenant && (Found{Head: head}).manifest().Oldest.Number != f.manifest().Oldest.Number

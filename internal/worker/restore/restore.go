@@ -133,10 +133,24 @@ func (f Found) manifest() pagefile.Manifest {
 // floor is a lease above all that the name's files are named after, and below all of the new cluster's.
 func (f Found) floor() lease.Number {
 	used := f.Head.Lease
+	for _, k := range f.Kept {
+		used = max(used, k.Deletion.Before)
+	}
 	for _, file := range f.Files {
 		used = max(used, pagefile.WrittenBy(file.Name))
 	}
 	return used + lease.RestoreGap
+}
+
+// wrote says whether a file of that lease is the tenant's, and no namesake's.
+func (f Found) wrote(n lease.Number) bool {
+	switch {
+	case f.Deletion != nil:
+		return f.Head.Born <= n && n < f.Deletion.Before
+	case len(f.Kept) > 0:
+		return f.Head.Born <= n && n < f.floor()
+	}
+	return n < f.floor()
 }
 
 // restorable says whether a backup may have a name, or names with that prefix.

@@ -133,7 +133,7 @@ func (w *round) tend(ctx context.Context, share int, trouble error) error {
 func (w *round) batch(ctx context.Context, share int, before progress) (progress, error) {
 	var mu sync.Mutex
 	var tally api.RestoreTally
-	var names []string
+	var tenants []Found
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(namesAtOnce)
 	count := func(name string, one api.RestoreTally, err error) error {
@@ -151,7 +151,7 @@ func (w *round) batch(ctx context.Context, share int, before progress) (progress
 			group.Go(func() error { return count("a part of the index", api.RestoreTally{}, err) })
 			break
 		}
-		names = append(names, f.Name)
+		tenants = append(tenants, f.tenants()...)
 		group.Go(func() error {
 			result, err := w.copier.restore(ctx, f)
 			return count(f.Name, result.tally(f), err)
@@ -164,8 +164,8 @@ func (w *round) batch(ctx context.Context, share int, before progress) (progress
 	if err := group.Wait(); err != nil {
 		return before, err
 	}
-	for _, name := range names {
-		w.copier.lacking.Delete(name)
+	for _, f := range tenants {
+		w.copier.lacking.Delete(f.Head.Tenant)
 	}
 	add(&p.RestoreTally, tally)
 	return p, nil
@@ -173,7 +173,7 @@ func (w *round) batch(ctx context.Context, share int, before progress) (progress
 
 func (o outcome) tally(f Found) (t api.RestoreTally) {
 	switch {
-	case storage.IsTemplate(f.Name) || storage.IsKey(f.Name):
+	case storage.IsTemplate(f.Name) || storage.IsKey(f.Name) || f.Head.Deleted:
 	case o == leftOut:
 		return api.RestoreTally{LeftOut: 1, SomeLeftOut: []string{f.Name}}
 	case o == keptAsIs:
@@ -181,7 +181,7 @@ func (o outcome) tally(f Found) (t api.RestoreTally) {
 	default:
 		t.Tenants = 1
 	}
-	for _, file := range f.Files {
+	for _, file := range f.allFiles() {
 		t.Bytes += file.Size
 	}
 	return t

@@ -134,7 +134,7 @@ func (f Found) stranded() storage.Entry {
 }
 
 // complete adds to a page of storage's the names that only the backup has. It also returns those of them
-// whose heads lack their last records, and so must not be shown.
+// that must be adopted before they are shown: their heads lack their last records, or they have deleted tenants.
 func (s *source) complete(ctx context.Context, page storage.Page, prefix, after string, limit int) (_ storage.Page, unfolded map[string]Found, _ error) {
 	stored, unfolded := len(page.Entries), map[string]Found{}
 	if last := len(prefix) - 1; last >= 0 { // no name has a tilde
@@ -148,10 +148,10 @@ func (s *source) complete(ctx context.Context, page storage.Page, prefix, after 
 			break
 		}
 		_, has := slices.BinarySearchFunc(page.Entries[:stored], f.Name, func(e storage.Entry, name string) int { return cmp.Compare(e.Name, name) })
-		if has || s.leavesOut(f) {
+		if has || s.leavesOut(f) && len(f.Kept) == 0 {
 			continue
 		}
-		if f.Last() > f.Head.TXID || f.Lagging != nil {
+		if f.Last() > f.Head.TXID || f.Lagging != nil || len(f.Kept) > 0 {
 			unfolded[f.Name] = f
 		}
 		page.Entries = append(page.Entries, storage.Entry{Name: f.Name, Head: f.cold(f.floor(), f.Head.Content)})
@@ -174,7 +174,11 @@ func (r *Restorer) ReadFile(ctx context.Context, name, file string, offset int64
 		err = r.Storage.ReadFile(ctx, name, file, offset, dst, parts...)
 		return errors.Is(err, storage.ErrNoFile)
 	})
-	i := slices.IndexFunc(f.Files, func(has storage.File) bool { return has.Name == file })
+	is := func(has storage.File) bool { return has.Name == file }
+	if k := slices.IndexFunc(f.Kept, func(k Found) bool { return slices.ContainsFunc(k.Files, is) }); k >= 0 {
+		f = f.Kept[k]
+	}
+	i := slices.IndexFunc(f.Files, is)
 	if i < 0 {
 		return cmp.Or(failure, err)
 	}
@@ -202,7 +206,7 @@ func (r *Restorer) ListFiles(ctx context.Context, name string, opts ...storage.F
 	if from == nil {
 		return files, cmp.Or(failure, err)
 	}
-	files = append(files, f.Files...)
+	files = append(files, f.allFiles()...)
 	slices.SortFunc(files, func(a, b storage.File) int { return cmp.Compare(a.Name, b.Name) })
 	return slices.Compact(files), nil
 }

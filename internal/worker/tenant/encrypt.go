@@ -59,11 +59,22 @@ func (a *attempt) checkKey() error {
 	if a.d == nil {
 		return nil
 	}
+	if a.d.db.Key() == nil && a.Op.SQL() {
+		return a.t.checkMayBePlain()
+	}
 	why := a.d.db.Key().Withdrawn()
 	if why == nil || a.Op.OpensNothing() || a.Op == call.Sleep || a.Op == call.Delete || a.Op == call.Revoke || a.Op == call.Tail || a.Op == call.NewGrant {
 		return nil
 	}
 	return why
+}
+
+// checkMayBePlain refuses a tenant that was restored from before it got its own master key.
+func (t *tenant) checkMayBePlain() error {
+	if order, awaited := t.host.cfg.Cluster.Record().AwaitedKeys[t.name]; awaited && order.Tenant == t.id.String() {
+		return call.Refuse(api.Unavailable, "the tenant was restored from before it was encrypted, and takes no SQL until `paddock tenant key set %s %s` has run", t.name, order.KMS)
+	}
+	return nil
 }
 
 // noteKeyless says whether that is the first time.

@@ -53,7 +53,7 @@ func (w *Workload) backUp(random *rand.Rand) {
 		start, sound := w.History.Now(), false
 		w.newOp(backingUp, w.tenants[0], Worker{}, 0).run(func(o *op) {
 			sound = o.command(history.BackUp, run...) &&
-				(random.IntN(2) == 0 || o.command(pruning, "prune", place, "--keep-days", "0")) &&
+				(random.IntN(2) == 0 || o.command(pruning, "prune", place, "--keep-days", "0", "--cluster-is-gone")) &&
 				(random.IntN(4) > 0 || o.command(history.Unpack, "check", place, "--pages"))
 		}, func() {})
 		for i := 0; sound && i < readPerBackup; i++ {

@@ -129,10 +129,13 @@ func (t *Tenants) ListKept(ctx context.Context, after string) (api.StoredList, e
 
 func (t *Tenants) listKept(ctx context.Context, q storage.Query) (list api.StoredList, next string, _ error) {
 	list.Names = []api.Stored{}
+	q.KeepUnreadable = true
 	page, err := t.existing(ctx, q, func(lease.Head) bool { return true })
 	for _, e := range page.Entries {
 		k, unread := deleted.Read(e.Name, e.Head)
-		if err = cmp.Or(err, unread); unread == nil && t.outlastsRetention(k) {
+		if e.Unreadable || unread != nil { // so the backup keeps its copy, and names it
+			list.Names = append(list.Names, api.Stored{Name: e.Name})
+		} else if t.outlastsRetention(k) {
 			list.Names = append(list.Names, api.Stored{Name: e.Name, Head: headToCopy(k).Append(nil)})
 		}
 	}
@@ -141,7 +144,7 @@ func (t *Tenants) listKept(ctx context.Context, q storage.Query) (list api.Store
 
 func (t *Tenants) outlastsRetention(k deleted.Tenant) bool {
 	s := t.sourceOf(k)
-	return hasTags(k) || s.Behind() || s.Keeping.Hold != nil
+	return hasTags(k) || s.Behind() || s.Keeping.Hold != nil || s.Keeping.Damage != nil
 }
 
 // headToCopy returns a deleted tenant's head, without what it names and no longer has.
@@ -168,6 +171,9 @@ func (t *Tenants) CaptureDeleted(ctx context.Context, name, id string, forTags b
 		}
 		return k.Head.Tenant.String() == id && !t.expired(k)
 	})
+	if i < 0 && err == nil && forTags {
+		err = t.checkRecorded(ctx, name, id)
+	}
 	if i < 0 {
 		return api.Stored{}, cmp.Or[error](err, api.Errorf(api.NotFound, "no such deleted tenant %q is kept", name))
 	}
@@ -182,6 +188,19 @@ func (t *Tenants) CaptureDeleted(ctx context.Context, name, id string, forTags b
 	}
 	stored.Files = slices.DeleteFunc(stored.Files, func(f api.StoredFile) bool { return !kept[i].Owns(f.Name) })
 	return stored, err
+}
+
+// checkRecorded refuses a deleted tenant of which storage has no record, not even an ended one. Storage has then lost it.
+func (t *Tenants) checkRecorded(ctx context.Context, name, id string) error {
+	for page, err := range storage.Pages(ctx, t.Storage, storage.Query{Prefix: deleted.Prefix + name + ".", Limit: maxPage}) {
+		if err != nil {
+			return noStorage(err)
+		}
+		if slices.ContainsFunc(page.Entries, func(e storage.Entry) bool { return e.Head.Tenant.String() == id }) {
+			return nil
+		}
+	}
+	return api.Errorf(api.OutOfRange, "storage has no trace of that deletion of %q", name)
 }
 
 func (t *Tenants) withFiles(ctx context.Context, name string, head lease.Head) (api.Stored, error) {
@@ -282,7 +301,7 @@ func (t *Tenants) Stored(ctx context.Context) (api.StoredCluster, error) {
 			return api.StoredCluster{}, err
 		}
 		encoded, err := json.Marshal(record.Portable())
-		return api.StoredCluster{Storage: identity.Cluster.String(), Record: encoded, Time: now, Version: record.Version}, err
+		return api.StoredCluster{Storage: identity.Cluster.String(), Record: encoded, Time: now, Version: record.Version, Unconfirmed: record.Unconfirmed()}, err
 	})
 }
 

@@ -69,6 +69,7 @@ func (f *Fleet) BeginRebuild(ctx context.Context, backup string, from api.Rebuil
 				order.Cut, order.Shares, order.Round = was.Cut, was.Shares, was.Round+1
 				order.Without = slices.Compact(slices.Sorted(slices.Values(slices.Concat(was.Without, plan.Without))))
 				r.Restore = &order
+				r.NoteLeftBehind(saved.Tags)
 			}
 			if from.KeepTokens == nil { // applications may be using the kept tokens by now
 				return nil

@@ -1,0 +1,227 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/parallel"
+	"paddock/internal/cluster"
+	"paddock/internal/storage"
+	"paddock/internal/worker/keys"
+	"paddock/internal/worker/restore"
+	"paddock/internal/worker/tenant/tags"
+)
+
+// This file makes the record that a restored cluster adopts.
+
+// keptSlack covers a deletion that followers had seen before its record was made.
+const keptSlack = 10 * time.Second
+
+// A restoration is what a restore adds to its snapshot, and what it can't bring back.
+type restoration struct {
+	record *cluster.Record
+	// leftBehind counts the deleted tenants that stay in the place.
+	leftBehind int
+	// shredded has the tenants that were plain in the snapshot, and have been shredded since.
+	shredded []string
+}
+
+// restoration returns what a new cluster is to adopt. A group's tag stays only as far as the copies can stand for it,
+// since it would otherwise name other content than it did. later is the last record that the place knows.
+func (v *View) restoration(ctx context.Context, later *cluster.Record, without []string) (r restoration, err error) {
+	s := v.snapshot
+	if r.record, err = recordOf(s.Cluster); err != nil {
+		return r, fmt.Errorf("the backup's cluster record can't be read: %w", err)
+	}
+	var missed []entry
+	for _, name := range s.Missed {
+		e, err := v.find(ctx, s, name)
+		if err != nil && !errors.Is(err, errNotListed) && !ruined(err) {
+			return r, err
+		}
+		e.Name = name
+		missed = append(missed, e)
+	}
+	kept, gaps := s.datedKept(), lacks{record: r.record, seen: map[lease.TenantID]bool{}, counts: map[cluster.TagID]int{}, unknown: len(s.Unkept)}
+	if r.leftBehind, err = v.countLeftBehind(ctx, &gaps, kept.KeptAt, without); err != nil { // which must not keep the live tenants from coming back
+		gaps.unknown++
+	}
+	for group, its := range r.record.Tags {
+		its = slices.DeleteFunc(its, func(g cluster.GroupTag) bool {
+			if !s.follows(g) {
+				r.record.NoteLostTag(group, g.Name)
+			}
+			return !s.follows(g)
+		})
+		for i, g := range its {
+			its[i].LeftBehind += gaps.counts[g.ID] + gaps.unknown
+			if _, known := slices.BinarySearch(kept.KeptFor, g.ID); !known && g.Time.Before(kept.KeptAt) { // nothing then kept those that were deleted in between
+				its[i].LeftBehind = max(its[i].LeftBehind, 1)
+			}
+			for _, e := range missed {
+				if !storage.IsTemplate(e.Name) && !s.reaches(e, g) {
+					its[i].Lacking = append(its[i].Lacking, e.Name)
+				}
+			}
+			its[i].Lacking = slices.Compact(slices.Sorted(slices.Values(its[i].Lacking)))
+		}
+		if r.record.Tags[group] = its; len(its) == 0 {
+			delete(r.record.Tags, group)
+		}
+	}
+	r.record.Uphold(later, time.Now())
+	return r, nil
+}
+
+// lacks counts the tenants that each group's tag covers, and that a restore doesn't bring back.
+type lacks struct {
+	record  *cluster.Record
+	seen    map[lease.TenantID]bool
+	counts  map[cluster.TagID]int
+	unknown int // nothing says which tags those have
+}
+
+func (l *lacks) add(e entry, deletedAt time.Time) {
+	if l.seen[e.head.Tenant] {
+		return
+	}
+	t, err := tags.Of(e.Name, e.head, l.record)
+	if t.DeletedAt, l.seen[e.head.Tenant] = deletedAt, true; err != nil {
+		l.unknown++
+	}
+	for _, tag := range t.Tags(tags.Table{}, time.Time{}) {
+		l.counts[tag.ID]++
+	}
+}
+
+// countLeftBehind returns how many of the deleted tenants that are kept stay in the place.
+func (v *View) countLeftBehind(ctx context.Context, l *lacks, keptAt time.Time, without []string) (left int, _ error) {
+	live := func(name string) (entry, error) {
+		e, err := v.find(ctx, v.snapshot, name)
+		if errors.Is(err, errNotListed) {
+			err = nil
+		}
+		return e, err
+	}
+	kept, err := v.loadKept(ctx)
+	if err != nil {
+		return v.snapshot.KeptTenants(), err
+	}
+	for _, name := range kept.names {
+		is, err := live(name)
+		if err != nil {
+			return left, err
+		}
+		for _, e := range v.kept.restorable(name, is) {
+			l.seen[e.head.Tenant] = !slices.Contains(without, name)
+		}
+		for _, e := range kept.byName[name] {
+			if e.head.Tenant != is.head.Tenant && !l.seen[e.head.Tenant] {
+				l.add(e, e.DeletedAt)
+				left++
+			}
+		}
+	}
+	for _, name := range without {
+		if restore.IsStretch(name) || storage.IsTemplate(name) {
+			l.unknown++
+		} else if is, err := live(name); err != nil {
+			return left, err
+		} else if is.Name != "" {
+			l.add(is, time.Time{})
+		}
+	}
+	if len(v.snapshot.Tips) == 0 {
+		return left, nil
+	}
+	// Followers have only set aside those that were deleted after the listing.
+	asides, unread := Asides(ctx, v.place)
+	for _, aside := range slices.Backward(asides) {
+		for i := 0; i < len(aside.Aside) && aside.Time.After(keptAt.Add(-keptSlack)); i++ {
+			e, err := aside.find(ctx, v.place, aside.Aside[i])
+			if err != nil {
+				return left, err
+			}
+			if is, err := live(e.Name); err != nil {
+				return left, err
+			} else if is.head.Tenant != e.head.Tenant {
+				l.add(e, aside.Time)
+			}
+		}
+	}
+	return left, unread
+}
+
+// lastRecord returns the latest cluster record that can be read from the place. An earlier snapshot may have been chosen because later ones are damaged.
+func lastRecord(ctx context.Context, place Place, chosen *Snapshot) (last api.StoredCluster, _ error) {
+	found, err := surveyPlace(ctx, place)
+	if err == nil && found.newest.ID > chosen.ID {
+		return found.newest.Cluster, nil
+	}
+	if !ruined(err) {
+		return chosen.Cluster, err
+	}
+	ids, err := IDs(ctx, place)
+	for i := len(ids) - 1; i >= 0 && ids[i] > chosen.ID; i-- {
+		if s, err := loadSnapshot(ctx, place, snapshotKey(ids[i])); err == nil {
+			return s.Cluster, nil
+		} else if !ruined(err) {
+			return last, err
+		}
+	}
+	return chosen.Cluster, err
+}
+
+// upholdKeys finds the tenants that are plain in the snapshot, and have got a master key of their own since, or have been shredded.
+// Those orders exist only as keys, whose place keeps no history.
+func (v *View) upholdKeys(ctx context.Context, keyed Place, r *restoration) error {
+	viewed, err := viewKeys(ctx, keyed, nil)
+	if err != nil || viewed.place.Place == nil {
+		return err
+	}
+	byTenant := map[string][]string{}
+	for name, err := range viewed.place.names(ctx, "", viewed.shredded) {
+		if err != nil {
+			return err
+		}
+		if key := (keys.Record{Name: name}); key.Fork() == "" {
+			byTenant[key.TenantName()] = append(byTenant[key.TenantName()], name)
+		}
+	}
+	var plain []entry
+	for e, err := range v.tenants(ctx, v.snapshot, "") {
+		if ruined(err) { // the workers report that
+			break
+		} else if err != nil {
+			return err
+		}
+		if byTenant[e.Name] != nil && !e.manifest().Encrypted() {
+			plain = append(plain, entry{row{Name: e.Name}, e.head})
+		}
+	}
+	var mu sync.Mutex
+	return parallel.Each(namesAtOnce, plain, func(e entry) error {
+		for _, name := range byTenant[e.Name] {
+			key, err := viewed.place.find(ctx, name)
+			if err != nil && !destroyed(err) { // likewise
+				return err
+			}
+			mu.Lock()
+			switch {
+			case key.Tenant != e.head.Tenant:
+			case key.Shredded:
+				r.shredded = append(r.shredded, e.Name)
+			case key.Own:
+				r.record.AwaitKey(e.Name, cluster.OwnKey{Tenant: e.head.Tenant.String(), KMS: key.KMS})
+			}
+			mu.Unlock()
+		}
+		return nil
+	})
+}
