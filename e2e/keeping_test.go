@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"bytes"
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
@@ -13,6 +15,7 @@ import (
 	"paddock/api"
 	"paddock/internal/deploy/devcluster"
 	"paddock/internal/deploy/devcluster/devtest"
+	"paddock/internal/deploy/process"
 )
 
 // copyStorage returns a function that puts the copy back, by the steps of the guide to recovering.
@@ -109,6 +112,51 @@ func TestAShredSparesAKeyThatOnlyTheBackupHasUnlessItIsToldNotTo(t *testing.T) {
 	s.backUp(place)
 	s.cli.Fails("was shredded", "backup export", export("late")...)
 	s.cli.Prints("Wrote", "backup export", export("early")...)
+}
+
+func TestTheStatusNamesAShredThatAnOldCopyHasUndone(t *testing.T) {
+	s := startFileSite(t)
+	master, _ := s.masterFile()
+	s.cli.Prints("", "group encrypt default --kms", master)
+	s.create("before", "")
+	s.create("after", "")
+	s.cli.Prints("", "tenant shred before")
+	goBack := s.copyStorage()
+	s.cli.Prints("", "tenant shred after")
+	goBack()
+	s.awaitStatus(true, "undone when storage went back: after.")
+	s.cli.Prints("Keys destroyed: 1", "tenant shred after")
+	if status := s.admin("GET /v1/status", "").body; bytes.Contains(status, []byte("undone")) {
+		t.Errorf("the status is %s", status)
+	}
+}
+
+func TestATagSaysThatAnAcceptedLossMayHaveTakenCommitsFromIt(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s, cli := startBooks(t)
+	s.book("cold", "5")
+	cli.Prints("", "tenant sleep cold")
+	s.book("acme", "1")
+	cli.Prints("", "tag create sealed --group books")
+	stored := s.awaitSealed("acme", "sealed").Proof.TXID
+	s.book("acme", "20")
+	workers := s.Role(api.RoleWorker)
+	killAll(workers)
+	for _, n := range workers {
+		s.must(os.RemoveAll(n.Dir))
+	}
+	s.must(process.Each(workers, (*devcluster.Node).Start))
+	s.must(s.WaitReady(t.Context()))
+	cli.Prints("", "tag create pending --group books")
+	cli.Prints("acme", "accept-loss --all --yes")
+
+	s.sqlAt(s.AdminToken, "acme@pending", sumOfLines).refused(api.OutOfRange).has("may have lost commits")
+	cli.Fails("", "query --group books --at pending", sumOfLines)
+	s.sqlAt(s.AdminToken, "acme@sealed", sumOfLines).gives("1")
+	s.sqlAt(s.AdminToken, "cold@pending", sumOfLines).gives("5")
+	cli.Prints("Tagged", "tag create pending --tenant acme --at-txid", fmt.Sprint(stored))
+	s.sqlAt(s.AdminToken, "acme@pending", sumOfLines).gives("1")
 }
 
 func TestAHeldTenantWhoseKeyIsGoneHoldsUpNoOtherTag(t *testing.T) {

@@ -75,6 +75,7 @@ func (v *View) restoration(ctx context.Context, later *cluster.Record, without [
 			delete(r.record.Tags, group)
 		}
 	}
+	r.record.Shreds = later.Shreds // which the keys' place has followed
 	r.record.Uphold(later, time.Now())
 	return r, nil
 }

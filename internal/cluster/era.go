@@ -58,7 +58,7 @@ func (r *Record) Unconfirmed() bool { return r.Rewound != r.Confirmed }
 // Confirm takes the operator's word that the record is current, and calls the janitor to all that has waited.
 func (r *Record) Confirm() {
 	if r.Unconfirmed() {
-		r.Confirmed, r.LostTags = r.Rewound, nil
+		r.Confirmed, r.LostTags, r.UndoneShreds = r.Rewound, nil, nil
 		r.Lowerings++
 	}
 }

@@ -29,7 +29,7 @@ type GroupTag struct {
 	Time    time.Time `json:"time"`
 	Created time.Time `json:"created"`
 	Until   time.Time `json:"until,omitzero"`
-	// Lacking has the tenants that came back from a backup without all their commits up to that time, in order.
+	// Lacking has the tenants that may lack commits from before that time, after a restore or an accepted loss, in order.
 	Lacking []string `json:"lacking,omitempty"`
 	// LeftBehind counts its tenants that may have stayed in a backup when the cluster was restored.
 	LeftBehind int `json:"left_behind,omitempty"`
@@ -186,6 +186,20 @@ func (r *Record) NoteLeftBehind(counted map[string][]GroupTag) {
 				r.Tags[group] = slices.Clone(r.Tags[group])
 				r.Tag(group, g.Name).LeftBehind = g.LeftBehind
 			}
+		}
+	}
+}
+
+// NoteLacking notes, for each of some tenants, the groups' tags from which a loss may have taken commits.
+func (r *Record) NoteLacking(lacking map[string][]TagID) {
+	for _, its := range r.Tags {
+		for i := range its {
+			for tenant, ids := range lacking {
+				if slices.Contains(ids, its[i].ID) {
+					its[i].Lacking = append(its[i].Lacking, tenant)
+				}
+			}
+			its[i].Lacking = slices.Compact(slices.Sorted(slices.Values(its[i].Lacking)))
 		}
 	}
 }

@@ -54,6 +54,9 @@ type Record struct {
 	LegalHolds map[string]*api.LegalHold `json:"legal_holds,omitempty"` // by tenant
 	LostTags   []LostTag                 `json:"lost_tags,omitempty"`
 	Waivers    []Waiver                  `json:"waivers,omitempty"`
+	// Shreds has the latest, and UndoneShreds the names of those that storage has lost by going back.
+	Shreds       []Shred  `json:"shreds,omitempty"`
+	UndoneShreds []string `json:"undone_shreds,omitempty"`
 
 	// These count only from level 4: see encryption.go.
 	Encryption map[string]Encryption `json:"encryption,omitempty"` // by the stored names of groups

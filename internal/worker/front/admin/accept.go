@@ -47,6 +47,9 @@ func (f *Fleet) AcceptLoss(ctx context.Context, _ string, which api.AcceptLoss) 
 		if err != nil && len(cleared)+len(accepted.Tenants) == 0 {
 			return accepted, err
 		}
+		if err == nil {
+			err = f.doubtTagsOfWaiting(ctx, plan)
+		}
 		var due map[string]lease.Number
 		if err == nil {
 			due, err = f.openPlanned(ctx, plan, cleared, &accepted)

@@ -53,7 +53,7 @@ func (t *Tenants) waive(ctx context.Context, w cluster.Waiver) (err error) {
 // judgeKeeping names what doesn't expire because of a doubt.
 func (s survey) judgeKeeping(f *findings) {
 	if s.record.Unconfirmed() {
-		f.note("Repeat any legal hold, tag, longer retention or order to encrypt that it lacks, and then run `paddock migrate confirm`.",
+		f.note("Repeat any legal hold, tag, longer retention, order to encrypt or shred that it lacks, and then run `paddock migrate confirm`.",
 			"The cluster's settings may have gone back with storage, so no history, tag, deleted tenant or snapshot expires.")
 	}
 	var lost []string
@@ -62,6 +62,9 @@ func (s survey) judgeKeeping(f *findings) {
 	}
 	if len(lost) > 0 {
 		f.note("Read them from a backup, or make them again if the tenants still have their commits of then.", "Groups' tags that were lost when storage went back: %s.", names(lost))
+	}
+	if undone := s.record.UndoneShreds; len(undone) > 0 {
+		f.note("Shred each again, if the cluster has it.", "Tenants whose shreds were undone when storage went back: %s.", names(undone))
 	}
 	damaged := map[string]string{}
 	for _, load := range s.loads {

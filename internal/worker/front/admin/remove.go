@@ -24,9 +24,13 @@ func (f *Fleet) Remove(ctx context.Context, name string, options api.RemoveNode)
 	if err := f.checkRemoval(ctx, name, options); err != nil {
 		return none, err
 	}
+	var lacking map[string][]cluster.TagID
 	if options.AcceptLoss { // takeovers will go on without fencing it, so it must end first
 		if err := f.Records.Oust(ctx, map[string]lease.Number{name: 0}); err != nil {
 			return none, api.Errorf(api.Unavailable, "%s wasn't removed, though it may have been stopped: %v", name, err)
+		}
+		if lacking, err = f.tagsAtRiskWithout(ctx, name); err != nil {
+			return none, api.Errorf(api.Unavailable, "%s wasn't removed, though it has been stopped: %v", name, err)
 		}
 	}
 	return none, f.update(ctx, func(r *cluster.Record) error {
@@ -38,6 +42,7 @@ func (f *Fleet) Remove(ctx context.Context, name string, options api.RemoveNode)
 		}
 		if options.AcceptLoss {
 			r.NoteLoss()
+			r.NoteLacking(lacking)
 		}
 		r.Removed = append(r.Removed, name)
 		r.Draining = slices.DeleteFunc(r.Draining, func(draining string) bool { return draining == name })

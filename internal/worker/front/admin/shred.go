@@ -47,6 +47,10 @@ func (t *Tenants) Shred(ctx context.Context, name string, how api.Shred) (done a
 	}
 	err = cmp.Or(t.noteKeyChange(ctx, name), err)
 	if err == nil {
+		shred := cluster.Shred{Tenant: name, At: t.Pages.Clock().Now().UTC()}
+		err = t.Fleet.update(ctx, func(r *cluster.Record) error { r.NoteShred(shred); return nil })
+	}
+	if err == nil {
 		done.Forks, err = t.forksOf(ctx, name)
 	}
 	if err == nil {

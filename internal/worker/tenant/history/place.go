@@ -113,6 +113,9 @@ func (s Source) LocateTag(ctx context.Context, tag tags.Tag) (place Place, err e
 	case tag.Sealed():
 		place.TXID = lease.TXID(tag.Proof.TXID)
 		place.From = pagefile.Link{TXID: place.TXID, Time: clock.At(tag.Time.UnixMicro()), Catalog: tag.Catalog}
+	case tag.Lacking:
+		err = api.Errorf(api.OutOfRange, "%[1]s may have lost commits from before its group's tag %[2]s, which wasn't sealed yet: read that from a backup, "+
+			"or say which commit it stands for with `paddock tag create %[2]s --tenant %[1]s --at-txid TXID`", s.Name, tag.Name)
 	case tag.Lost:
 		err = api.Errorf(api.OutOfRange, "the tenant has lost its tag %s, since it no longer had its history of %s", tag.Name, tag.Time.Format(time.RFC3339))
 	default:

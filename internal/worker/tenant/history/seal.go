@@ -226,13 +226,14 @@ func (w *sealing) create(ctx context.Context, all []tags.Tag) (api.Tag, error) {
 	o, retention := w.Order, w.Keeping.Span()
 	tag := tags.Tag{ID: o.ID, Name: o.Name, Time: o.Created, Created: o.Created, Until: o.Until}
 	if taken, free := tags.Named(all, w.Name, o.Name); free == nil {
-		if _, err := w.source.LocateTag(ctx, taken); taken.Lost || o.At.AtTXID == nil || api.CodeOf(err) != api.OutOfRange {
+		if _, err := w.source.LocateTag(ctx, taken); taken.Lost && !taken.Lacking || o.At.AtTXID == nil || api.CodeOf(err) != api.OutOfRange {
 			if taken.Group && taken.Sealed() && o.At.AtTXID != nil && taken.Proof.TXID == *o.At.AtTXID { // as after an earlier attempt
 				return w.Describe(taken), nil
 			}
 			return api.Tag{}, api.Errorf(api.AlreadyExists, "%s has a tag %s, and a tag never changes", w.Name, o.Name)
 		}
 		tag, retention = taken, cluster.Forever // the operator says what the clocks can't
+		tag.Lost, tag.Lacking = false, false
 	}
 	if own := slices.DeleteFunc(slices.Clone(all), func(t tags.Tag) bool { return t.Group }); len(own) >= tags.MaxTags && !tag.Group {
 		return api.Tag{}, api.Errorf(api.TooLarge, "%s has %d tags of its own, which is the limit", w.Name, len(own))

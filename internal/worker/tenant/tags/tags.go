@@ -42,7 +42,9 @@ type Tag struct {
 	Settings []byte         `json:"settings,omitempty"` // with only the migrations that the content has
 	Catalog  pagefile.Block `json:"-"`
 
-	Lost bool `json:"-"` // it isn't sealed, and never can be
+	Lost bool `json:"-"` // it isn't sealed, and never will be by itself
+	// Lacking says that it is lost only since commits from before its time may be. The operator can say which txid it is to stand for.
+	Lacking bool `json:"-"`
 }
 
 // Sealed says whether the tag has an image.
@@ -212,7 +214,8 @@ func (t Tenant) Tags(table Table, passed time.Time) (all []Tag) {
 		if t.covers(g) && !sealed[g.ID] {
 			tag := OfGroup(g)
 			_, lacking := slices.BinarySearch(g.Lacking, t.Name)
-			tag.Lost = lacking || t.OnlyTags || t.Manifest.Oldest.Time.Earliest > g.Time.UnixMicro()
+			gone := t.OnlyTags || t.Manifest.Oldest.Time.Earliest > g.Time.UnixMicro()
+			tag.Lost, tag.Lacking = lacking || gone, lacking && !gone
 			all = append(all, tag)
 		}
 	}
