@@ -57,3 +57,26 @@ func TestNoEarlierReleaseCanPruneAPlaceOfTheFourthLevel(t *testing.T) {
 		t.Errorf("a snapshot has format %d", snapshot)
 	}
 }
+
+func TestARestoredTagThatItsDeletedTenantsWereNotListedForSaysSo(t *testing.T) {
+	listed, record := time.Now().Add(-time.Minute), new(cluster.Record)
+	record.AddTag("", cluster.GroupTag{ID: 1, Name: "known", Time: listed.Add(-2 * time.Hour)})
+	s := &Snapshot{Time: time.Now()}
+	s.listedAt(listed, record)
+	record.AddTag("", cluster.GroupTag{ID: 2, Name: "backdated", Time: listed.Add(-time.Hour)})
+	record.AddTag("", cluster.GroupTag{ID: 3, Name: "later", Time: listed.Add(time.Second)})
+	s.Cluster.Record, _ = json.Marshal(record)
+	view, err := viewOf(t.Context(), new(memoryPlace), s)
+	if err != nil {
+		t.Fatal(err)
+	}
+	plan, err := view.restoration(t.Context(), record, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, tag := range plan.record.Tags[""] {
+		if (tag.LeftBehind > 0) != (tag.Name == "backdated") {
+			t.Errorf("%s may lack %d tenants", tag.Name, tag.LeftBehind)
+		}
+	}
+}

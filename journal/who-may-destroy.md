@@ -1,0 +1,39 @@
+# Who may destroy, and what goes back
+
+## The problem
+
+Ten functions decided what could be given up, each by its own reading of the cluster record and the head. Seven callers took an unreadable head for one with no tags. All took a record that had gone back for the truth,
+and the backup took whatever the cluster lacked for purged. Independent testers (models) showed twelve ways in which that lost or mistook a kept tag or a hold.
+
+## The choice
+
+**In the cluster, one permit.** `tags.Authority` notes a time that has passed, reads the record, makes sure that it is unconfirmed if it may have gone back, and returns a `Permit`. The janitor, the sealer and purges take their decisions from it.
+Damage and an unconfirmed record are fields of `Keeping`, beside the hold, and `Keeping.Frozen` is the one question. So a caller that drops an error keeps everything. An open tenant's checkpoint goes by the same check and the same `Keeping`, as a duration, since package `pages` knows no tags.
+
+**One function for what must not go back.** `Record.Uphold` gives a record the orders of a later one. Workers call it with what their disks remember, and a restore with the place's latest record.
+
+**In the backup, absence proves nothing after a loss.** The last copy of a kept tag or of a key goes only on a *waiver*, which a purge or a shred leaves in the record.
+
+## Options that lost
+
+| Option | Why not |
+|---|---|
+| Only stop expiry until the operator confirms | A purge could still erase a tenant whose hold was lost. And migrations make the confirmation urgent, so it would be given in a hurry |
+| Also refuse purges until then | The guides purge damaged tenants, and repeat shreds, at just that time |
+| A second confirmation, for keeping alone | It was the first design. Once workers remember the orders, it adds a command and a state for little. The price is that `migrate confirm` now speaks for more than its name says |
+| Spread holds between nodes, as revocations are | A hold can be lifted, so that needs a tombstone for each, which 0.6.0 wouldn't write. A worker instead forgets an order once it knows that the record dropped it without going back |
+| Put a lost group's tag back | Its tenants may have lost the commits that it stood for. It is only named |
+| A waiver for every purge that names a tag | A bulk of purges would push waivers out of the record, and their tenants would stay in backups for ten years. So waivers count only for names that have had a loss |
+| Restore the deleted tenants after the live ones | A creation could take the name first, with leases that their files have. So their records come before the name's first head |
+| A snapshot whenever the deleted tenants change | Each merges all of a follower's layers. A tip carries their index instead |
+
+## Wrong guesses
+
+Asking the cluster about each deleted tenant that left the listing took 7 heads where a test allows 3. The backup now asks only if the copy has something that must be kept.
+The first test of damage showed none, since the janitor made the record anew from the tombstone.
+
+## What remains
+
+- If every worker has lost its disk and storage is an old copy too, nobody remembers a hold. Nothing expires, but a purge works.
+- A tenant's own master key isn't in the record, so after an old copy only the backup's note of lost keys shows that it is gone.
+- If a head vanishes from a bucket and no loss is ever accepted, a copy that `backup restore` has replaced is pruned with its tags.
