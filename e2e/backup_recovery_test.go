@@ -91,6 +91,7 @@ func TestTheRunbookLosesNothingThatAContinuousBackupHad(t *testing.T) {
 		if lag := bodyOf[api.Status](s.admin("GET /v1/status", "")).BackupLag; lag != nil {
 			s.t.Errorf("the status still has the lag %+v", lag)
 		}
+		s.confirmMigrations()
 		cli.Prints("set aside are gone", "backup prune --keep-days 0", place)
 		cli.Prints("^SNAPSHOT", "backup list", place)
 	})
