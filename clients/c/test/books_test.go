@@ -67,10 +67,9 @@ func (b *books) work(app *exec.Cmd, stop *atomic.Bool) error {
 	return app.Wait()
 }
 
-// A framework may report the error of its own rollback, which on a connection that has ended says why it did.
 var (
-	inDoubt    = regexp.MustCompile(`OUTCOME_UNKNOWN|earlier statement is unknown`)
-	notApplied = regexp.MustCompile(`STREAM_EXPIRED|UNAVAILABLE|OVERLOADED|SQLITE_BUSY|will never commit`)
+	inDoubt    = regexp.MustCompile(`OUTCOME_UNKNOWN`)
+	notApplied = regexp.MustCompile(`STREAM_EXPIRED|UNAVAILABLE|OVERLOADED|SQLITE_BUSY`)
 )
 
 // keepsBooks runs three copies of an application while the writer is killed twice, and checks the books against what they said.

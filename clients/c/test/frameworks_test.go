@@ -13,29 +13,64 @@ import (
 	"paddock/internal/deploy/devcluster/devtest"
 )
 
-func TestSQLAlchemyAndAlembic(t *testing.T) {
-	r := newLendingRig(t)
-	need(t, "alembic", "--version")
-	must(t, os.CopyFS(r.dir, os.DirFS("testdata/sqlalchemy")))
+// Each of these writes the manual's set-up for a framework, and returns what runs a program with it.
+
+func (r *rig) setUpSQLAlchemy() string {
+	need(r.T, "alembic", "--version")
+	must(r.T, os.CopyFS(r.dir, os.DirFS("testdata/sqlalchemy")))
 	examples := r.examples("python.md", "python")
 	r.write("tenants.py", examples[1])
 	r.write("migrations/env.py", examples[2])
+	return pythonOf(r.T, "alembic")
+}
+
+func (r *rig) setUpDjango() string {
+	need(r.T, "django-admin", "--version")
+	must(r.T, os.CopyFS(r.dir, os.DirFS("testdata/django")))
+	examples := r.examples("django.md", "python")
+	r.write("database.py", examples[0])
+	r.write("tenants.py", examples[1])
+	r.environment = append(r.environment, "DJANGO_SETTINGS_MODULE=settings", "PYTHONPATH=.")
+	return pythonOf(r.T, "django-admin")
+}
+
+func (r *rig) setUpEloquent() string {
+	need(r.T, "php", "-r", `require 'Illuminate/Database/autoload.php'; require 'Doctrine/DBAL/autoload.php'; new PDO('sqlite::memory:');`)
+	must(r.T, os.CopyFS(r.dir, os.DirFS("testdata/eloquent")))
+	r.write("tenants.php", r.examples("php.md", "php")[0])
+	return "php"
+}
+
+func (r *rig) setUpActiveRecord() string {
+	need(r.T, "/usr/bin/ruby", "-ractive_record", "-rsqlite3", "-e", "")
+	must(r.T, os.CopyFS(r.dir, os.DirFS("testdata/activerecord")))
+	r.write("tenants.rb", r.examples("ruby.md", "ruby")[0])
+	devtest.Terminal{T: r.T}.Prints(`quoted-strings +true`, strings.TrimPrefix(strings.TrimSpace(r.examples("ruby.md", "sh")[0]), "paddock ")+r.asAdmin())
+	return "/usr/bin/ruby"
+}
+
+func (r *rig) setUpJDBC(source string) []string {
+	const classes = "/usr/share/java/sqlite-jdbc.jar:."
+	need(r.T, "javap", "-cp", classes, "org.sqlite.JDBC")
+	r.write("Tenants.java", r.examples("java.md", "java")[0])
+	output(r.T, r.command("javac", "-cp", classes, "-d", ".", "Tenants.java", source))
+	native := filepath.Dir(output(r.T, r.command("sh", "-c", "ls /usr/lib/*/jni/libsqlitejdbc.so")))
+	return []string{"java", "-Djava.library.path=" + native, "-cp", classes}
+}
+
+func TestSQLAlchemyAndAlembic(t *testing.T) {
+	r := newLendingRig(t)
+	python := r.setUpSQLAlchemy()
 	output(t, r.command("alembic", "-x", "tenant=acme", "upgrade", "head"))
 	r.wantRebuiltAccounts("CASCADE")
 	matches(t, output(t, r.command("alembic", "-x", "tenant=acme", "check")), "No new upgrade operations")
-	r.keepsBooks(pythonOf(t, "alembic"), "app.py")
+	r.keepsBooks(python, "app.py")
 }
 
 // djangoRig has the project in testdata/django, with the manual's settings and middleware.
 func djangoRig(t *testing.T) (r *rig, python string) {
 	r = newLendingRig(t)
-	need(t, "django-admin", "--version")
-	must(t, os.CopyFS(r.dir, os.DirFS("testdata/django")))
-	examples := r.examples("django.md", "python")
-	r.write("database.py", examples[0])
-	r.write("tenants.py", examples[1])
-	r.environment = []string{"DJANGO_SETTINGS_MODULE=settings", "PYTHONPATH=."}
-	return r, pythonOf(t, "django-admin")
+	return r, r.setUpDjango()
 }
 
 func TestDjango(t *testing.T) {
@@ -94,10 +129,8 @@ func TestDjangosFunctionsGiveDjangosResults(t *testing.T) {
 
 func TestEloquent(t *testing.T) {
 	r := newLendingRig(t)
-	need(t, "php", "-r", `require 'Illuminate/Database/autoload.php'; require 'Doctrine/DBAL/autoload.php'; new PDO('sqlite::memory:');`)
-	must(t, os.CopyFS(r.dir, os.DirFS("testdata/eloquent")))
+	r.setUpEloquent()
 	examples := r.examples("php.md", "php")
-	r.write("tenants.php", examples[0])
 	r.write("migrations/2027_01_01_000002_rebuild.php",
 		"<?php return new class extends Illuminate\\Database\\Migrations\\Migration { public $withinTransaction = false; public function up() {\n"+examples[1]+"} };")
 	matches(t, output(t, r.command("php", "app.php", "migrate")), `^(.*single-quotes\?\n?){3}$`) // from Doctrine, as the manual says
@@ -107,24 +140,16 @@ func TestEloquent(t *testing.T) {
 
 func TestActiveRecord(t *testing.T) {
 	r := newLendingRig(t)
-	need(t, "/usr/bin/ruby", "-ractive_record", "-rsqlite3", "-e", "")
-	must(t, os.CopyFS(r.dir, os.DirFS("testdata/activerecord")))
-	examples := r.examples("ruby.md", "ruby")
-	r.write("tenants.rb", examples[0])
-	devtest.Terminal{T: t}.Prints(`quoted-strings +true`, strings.TrimPrefix(strings.TrimSpace(r.examples("ruby.md", "sh")[0]), "paddock ")+r.asAdmin())
-	r.write("migrations/2_require_names.rb", examples[1])
+	r.setUpActiveRecord()
+	r.write("migrations/2_require_names.rb", r.examples("ruby.md", "ruby")[1])
 	matches(t, output(t, r.command("/usr/bin/ruby", "app.rb", "migrate")), `(?s)with keys on: .*ConstraintException.*t.string "name", null: false.*on_delete: :cascade`)
 	r.wantRebuiltAccounts("CASCADE")
 	r.keepsBooks("/usr/bin/ruby", "app.rb")
 }
 
 func TestJDBC(t *testing.T) {
-	const driver = "/usr/share/java/sqlite-jdbc.jar"
 	r := newLendingRig(t)
-	need(t, "javap", "-cp", driver, "org.sqlite.JDBC")
-	r.write("Tenants.java", r.examples("java.md", "java")[0])
-	output(t, r.command("javac", "-d", ".", "Tenants.java", absolute(t, "testdata/App.java")))
-	java := []string{"-Djava.library.path=" + filepath.Dir(output(t, r.command("sh", "-c", "ls /usr/lib/*/jni/libsqlitejdbc.so"))), "-cp", driver + ":.", "App"}
+	java := append(r.setUpJDBC(absolute(t, "testdata/App.java"))[1:], "App")
 	matches(t, output(t, r.command("java", append(java, "migrate")...)), `^accounts: id name balance\nentries refers to accounts\nnew key 3$`)
 	r.wantRebuiltAccounts("CASCADE")
 	r.keepsBooks("java", java...)

@@ -52,9 +52,8 @@ func absolute(t *testing.T, path string) string {
 
 // build begins each test. It makes one of the Makefile's files, and returns its path.
 func build(t *testing.T, file string, variables ...string) string {
-	devtest.Long(t)
 	t.Parallel()
-	need(t, "pkg-config", "sqlite3", "libcurl", "yajl")
+	need(t, "pkg-config", "sqlite3", "libcurl", "libcrypto", "yajl")
 	out := t.TempDir()
 	path := filepath.Join(out, file)
 	output(t, exec.CommandContext(t.Context(), "make", append(variables, "-j2", "-C", "..", "OUT="+out, path)...))
@@ -75,6 +74,11 @@ type rig struct {
 }
 
 func newRig(t *testing.T, variables ...string) *rig {
+	devtest.Long(t)
+	return newQuickRig(t, variables...)
+}
+
+func newQuickRig(t *testing.T, variables ...string) *rig {
 	r := &rig{T: t, library: build(t, "libsqlite3.so.0", variables...), dir: t.TempDir()}
 	r.cluster = devtest.Start(t, devcluster.Config{Coordinators: 1, SimulatedMachines: true})
 	r.startProxy(faults.Plan{})

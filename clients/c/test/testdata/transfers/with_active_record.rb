@@ -1,0 +1,29 @@
+# transfers_test.go says what this does. tenants.rb comes from the manual.
+
+require_relative "tenants"
+
+class Account < ActiveRecord::Base; end
+class Entry < ActiveRecord::Base; end
+class Abandoned < StandardError; end
+
+$stdout.sync = true
+$stdin.each_line do |line|
+  number, style = line.split
+  with_tenant("acme") do
+    Account.connection.clear_cache! # so that the query is prepared again, and then kept
+    Entry.transaction do
+      2.times { Account.find(1).id == 1 or abort("an empty record") }
+      { 1 => -number.to_i, 2 => number.to_i }.each do |account, cents|
+        with_tenant("acme") do
+          Entry.transaction(requires_new: style == "nested") { Entry.create!(transfer: number, account_id: account, cents: cents) }
+        end
+      rescue ActiveRecord::StatementInvalid
+        raise unless %w[nested careless].include?(style)
+      end
+      raise Abandoned, "abandoned" if style == "abandoned"
+    end
+  end
+  puts "ok"
+rescue ActiveRecord::StatementInvalid, Abandoned => e
+  puts e.message.tr("\n", " ")
+end

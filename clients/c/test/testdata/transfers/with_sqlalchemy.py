@@ -1,0 +1,30 @@
+import contextlib
+import os
+
+from sqlalchemy import exc, text
+from sqlalchemy.orm import Session
+from styles import serve
+from tenants import engine_for
+
+db = Session(engine_for("acme")) if os.environ.get("POOLED") else engine_for("acme").connect()
+
+
+@contextlib.contextmanager
+def transaction():  # which begins by itself
+    try:
+        yield
+        db.commit()
+    except BaseException:
+        db.rollback()
+        raise
+
+
+serve(
+    transaction,
+    db.begin_nested,
+    lambda: db.execute(text("SELECT * FROM accounts WHERE id = :id"), {"id": 1}).all(),
+    lambda n, account, cents: db.execute(
+        text("INSERT INTO entries(transfer, account_id, cents) VALUES (:n, :account, :cents)"), {"n": n, "account": account, "cents": cents}
+    ),
+    exc.DBAPIError,
+)
