@@ -62,6 +62,7 @@ var open = []bug{
 // untested are the open bugs that have no case, with the reason.
 var untested = map[string]string{
 	"idle-connections-close-at-the-limit":       "it needs a send in the instant of the close; the tests of internal/base/httpconn show the close",
+	"imported-django-regex-is-ascii":            "it needs Django, so TestAnImportedPatternWithNoMarkIsStillASCII in clients/c/test shows it",
 	"starved-fleet-refuses-after-losing-a-zone": "it was seen only on a dozen starved machines",
 	"swamped-group-recovers-slowly":             "it needs minutes of load on three cores, and on busy ones a case could fail in its set-up",
 }

@@ -6,7 +6,7 @@ SQLITE ?= $(shell $(CC) -print-file-name=libsqlite3.a)
 
 language = -std=gnu11 -D_GNU_SOURCE -DSQLITE_ENABLE_SESSION -DSQLITE_ENABLE_PREUPDATE_HOOK
 warnings = -Wall -Wextra -Wshadow -Wconversion -Wstrict-prototypes -Wmissing-prototypes
-libraries = -lcurl -lcrypto -lyajl -lm -pthread
+libraries = -lcurl -lcrypto -lyajl -ldl -lm -pthread
 sources = $(wildcard src/*.c)
 objects = $(sources:src/%.c=$(OUT)/%.o)
 checked = $(sources) $(wildcard test/testdata/*.c)

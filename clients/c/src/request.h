@@ -16,7 +16,6 @@ struct request {
     enum sql_kind kind;
     sqlite3_value **arguments; // one that is NULL stands for SQL's NULL
     int argument_count;
-    bool is_scripted; // it comes from sqlite3_exec
 
     // The preludes, which a run may have before its statement, in this order.
     bool counts_first; // for STEP_TOTAL_BEFORE

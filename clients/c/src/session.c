@@ -1,5 +1,6 @@
 #include "session.h"
 
+#include <dlfcn.h>
 #include <pthread.h>
 #include <stdlib.h>
 #include <string.h>
@@ -379,8 +380,10 @@ static int run(struct session *s, const struct request *r, const struct control 
 static struct control control_of(const struct request *r) {
     if (r->type != REQUEST_RUN) return (struct control){0};
     struct control c = sql_control((struct scanner){r->sql, strlen(r->sql)});
-    if (r->is_scripted && strcmp(r->sql, "begin immediate;") == 0) c.postponed = "BEGIN IMMEDIATE";
-    if (r->is_scripted && strcmp(r->sql, "begin exclusive;") == 0) c.postponed = "BEGIN EXCLUSIVE";
+    bool immediate = strcmp(r->sql, "begin immediate;") == 0;
+    if ((immediate || strcmp(r->sql, "begin exclusive;") == 0) &&
+        dlsym(RTLD_DEFAULT, "JNI_GetCreatedJavaVMs"))
+        c.postponed = immediate ? "BEGIN IMMEDIATE" : "BEGIN EXCLUSIVE";
     return c;
 }
 

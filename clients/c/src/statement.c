@@ -235,7 +235,6 @@ static int run(struct statement *s) {
     struct connection *c = s->connection;
     struct failure *f = &s->failure;
     struct request r = {.type = REQUEST_RUN, .sql = s->sql, .kind = s->kind};
-    r.is_scripted = s->is_scripted;
     r.argument_count = sqlite3_bind_parameter_count(s->handle);
     r.arguments = calloc((size_t)r.argument_count + 1, sizeof(sqlite3_value *));
     if (!r.arguments) return fail_locally(f, SQLITE_NOMEM);

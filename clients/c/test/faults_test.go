@@ -145,6 +145,53 @@ func TestAConnectionInDoubtGoesNoFurther(t *testing.T) {
 	r.want("SELECT group_concat(a) FROM t", "1,3")
 }
 
+func TestAStreamedResultIsNeverBusyAfterItsFirstRow(t *testing.T) {
+	r := newRig(t)
+	_, err := r.admin.SetLimits(r.Context(), "acme", api.Limits{ResultBytes: 1 << 20})
+	must(t, err)
+	moved := func(w http.ResponseWriter, _, answer []byte) {
+		before, _, cut := bytes.Cut(answer, []byte(`{"type":"step_end"`))
+		if _, _ = w.Write(before); cut {
+			_, _ = io.WriteString(w, `{"type":"error","error":{"code":"UNAVAILABLE","message":"the tenant has moved"}}`+"\n")
+		}
+	}
+	const large = "WITH n(i) AS (VALUES (1) UNION SELECT i + 1 FROM n LIMIT 100000) SELECT i FROM n;"
+	matches(t, r.shell(r.through(moved)+"?stream=1", large), `line 1: .*moved.*cut short after 100000 rows\) \(10\)`) // SQLITE_IOERR
+	if got := strings.Fields(r.shell(r.through(once(moved)), large)); len(got) != 100000 {
+		t.Errorf("a result that is taken whole has %d words, and ends in %s", len(got), got[len(got)-1])
+	}
+}
+
+func TestAStampThatIsRefusedLeavesNoDoubt(t *testing.T) {
+	r := newRig(t)
+	name := r.through(refuse(http.StatusGatewayTimeout, `{"code":"KEY_EXPIRED","message":"too far ahead","error":"KEY_EXPIRED"}`))
+	matches(t, r.shell(name, "CREATE TABLE t(a);"), `^.*KEY_EXPIRED: too far ahead.*$`)
+}
+
+func TestTheShellFailsWhereItWouldIgnoreAnError(t *testing.T) {
+	r := newRig(t)
+	r.shell(nameAt(r.proxy), "CREATE TABLE a AS SELECT 500 AS cents; CREATE TABLE b(c);")
+	var first sync.Once
+	cancelled := r.through(on("FROM a", func(w http.ResponseWriter, request, answer []byte) {
+		first.Do(r.cancel)
+		pass(w, request, answer)
+	}))
+	for want, args := range map[string][]string{
+		"STREAM_EXPIRED":        {cancelled, ".dump"},
+		"sha3":                  {nameAt(r.proxy), ".sha3sum"},
+		"table_column_metadata": {nameAt(r.proxy), ".parameter set :cents 750", "UPDATE a SET cents = :cents"},
+	} {
+		var complaints strings.Builder
+		cmd := r.command("/usr/bin/sqlite3", args...)
+		if cmd.Stderr = &complaints; cmd.Run() == nil {
+			t.Errorf("%s has exited with 0", args[1])
+		}
+		matches(t, complaints.String(), want)
+	}
+	r.want("SELECT cents FROM a", "500")
+	output(t, r.command("/usr/bin/sqlite3", nameAt(r.proxy), ".dump", ".tables"))
+}
+
 func TestATooLargeStatementInATransactionLeavesNoDoubt(t *testing.T) {
 	r := newRig(t)
 	large := "INSERT INTO t VALUES ('" + strings.Repeat("x", api.MaxRequestBytes) + "');"

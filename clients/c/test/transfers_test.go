@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"paddock/api"
+	"paddock/internal/deploy/devcluster/devtest"
 )
 
 // Each application of testdata/transfers keeps its connection, or its pool, and reads lines of a number and a style.
@@ -265,4 +266,27 @@ func TestEachFrameworkBearsAFaultAtEachRequest(t *testing.T) {
 			r.sabotage().failEachRequest(styles, "env", command(r)...)
 		})
 	}
+}
+
+func TestATransactionCanBeginAfterAConflict(t *testing.T) {
+	r := newRig(t)
+	need(t, "/usr/bin/python3", "-c", "import sqlite3")
+	devtest.Terminal{T: t}.Prints("", "tenant limits acme --concurrent"+r.asAdmin())
+	r.shell(nameAt(r.proxy), "CREATE TABLE t(a); INSERT INTO t VALUES (0);")
+	matches(t, output(t, r.command("/usr/bin/python3", "-c", `import sqlite3, sys
+both = [sqlite3.connect(sys.argv[1], timeout=0) for _ in range(2)]
+for sql in "SELECT 1", "SELECT a FROM t":
+    for db in both:
+        db.execute("BEGIN IMMEDIATE")
+        db.execute(sql).fetchall()
+        db.execute("UPDATE t SET a = a + 1")
+    for db in both:
+        try:
+            db.commit()
+        except sqlite3.OperationalError as error:
+            print(error.sqlite_errorname)
+both[1].execute("BEGIN IMMEDIATE")
+both[1].execute("UPDATE t SET a = a + 10")
+both[1].commit()`, nameAt(r.proxy))), `^SQLITE_BUSY\w*$`)
+	r.want("SELECT a FROM t", "13")
 }

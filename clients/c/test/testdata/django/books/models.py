@@ -32,5 +32,5 @@ class Invoice(models.Model):
         indexes = (models.Index(MD5("code"), name="by_digest"),)
         constraints = (
             models.UniqueConstraint(TruncDate("sent_at"), "code", name="once_a_day"),
-            models.CheckConstraint(condition=models.Q(code__regex=r"(?u)^\w+-\d+$"), name="well_formed"),
+            models.CheckConstraint(condition=models.Q(code__regex=r"^\w+-\d+$"), name="well_formed"),
         )

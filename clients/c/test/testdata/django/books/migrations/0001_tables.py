@@ -56,7 +56,7 @@ class Migration(migrations.Migration):
                 "indexes": [models.Index(django.db.models.functions.text.MD5("code"), name="by_digest")],
                 "constraints": [
                     models.UniqueConstraint(django.db.models.functions.datetime.TruncDate("sent_at"), models.F("code"), name="once_a_day"),
-                    models.CheckConstraint(condition=models.Q(("code__regex", "(?u)^\\w+-\\d+$")), name="well_formed"),
+                    models.CheckConstraint(condition=models.Q(("code__regex", "^\\w+-\\d+$")), name="well_formed"),
                 ],
             },
         ),

@@ -1,0 +1,59 @@
+package test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"paddock/internal/deploy/devcluster/devtest"
+)
+
+// People paste the manual's helpers into their applications, so those are tested as the product is.
+
+func newHelpersRig(t *testing.T) *rig {
+	r := newRig(t)
+	must(t, os.CopyFS(r.dir, os.DirFS("testdata/helpers")))
+	return r
+}
+
+func TestWithTenantBearsNestingThreadsForksAndAnyName(t *testing.T) {
+	r := newHelpersRig(t)
+	r.token = r.cluster.AdminToken
+	_, err := r.admin.CreateTenant(t.Context(), "default")
+	must(t, err)
+	for _, tenant := range []string{"acme", "default"} {
+		_, err = r.admin.Tenant(tenant).Exec(t.Context(), "CREATE TABLE notes(id INTEGER PRIMARY KEY, memo TEXT)")
+		must(t, err)
+	}
+	output(t, r.command(r.setUpActiveRecord(), "helpers.rb"))
+	r.want("SELECT group_concat(memo) FROM notes", "first,second,third,fourth")
+}
+
+func TestUseTenantGuardsTransactionsMigrationsAndLocalFiles(t *testing.T) {
+	r := newHelpersRig(t)
+	matches(t, output(t, r.command(r.setUpEloquent(), "helpers.php")), `^a transaction can't change its tenant\nkeys 1\n.*no such table: absent.*$`)
+	r.want("SELECT group_concat(name) FROM sqlite_schema WHERE name != 'sqlite_sequence'", "migrations")
+	if _, err := os.Stat(filepath.Join(r.dir, "acme")); err == nil {
+		t.Error("the tenant's name has become a file")
+	}
+}
+
+func TestEngineForLeavesNothingBehindInItsPool(t *testing.T) {
+	r := newHelpersRig(t)
+	output(t, r.command(r.setUpSQLAlchemy(), "helpers.py"))
+	r.want("SELECT group_concat(account) FROM notes", "1") // which was in AUTOCOMMIT
+}
+
+// This is an expected failure, of the open bug imported-django-regex-is-ascii.
+func TestAnImportedPatternWithNoMarkIsStillASCII(t *testing.T) {
+	r, python := djangoRig(t)
+	r.write("insert.py", `import sys, django
+django.setup()
+from django.db import connection
+connection.cursor().execute(r"CREATE TABLE IF NOT EXISTS names(a CHECK (a REGEXP '^\w+$'))")
+connection.cursor().execute("INSERT INTO names VALUES (%s)", [sys.argv[1]])`)
+	output(t, r.command("env", "FILE=local.db", python, "insert.py", "Müller"))
+	devtest.Terminal{T: t}.Prints("", "tenant import copy "+filepath.Join(r.dir, "local.db")+r.asAdmin())
+	out, _ := r.command("env", "TENANT=copy", "PADDOCK_TOKEN="+r.cluster.AdminToken, python, "insert.py", "Müller").CombinedOutput()
+	matches(t, string(out), `CHECK constraint failed`)
+}

@@ -1,0 +1,36 @@
+<?php
+
+// Checks the manual's useTenant, which is in tenants.php. It prints what fails.
+
+require 'Illuminate/Database/autoload.php';
+require 'tenants.php';
+
+use Illuminate\Database\Migrations\{DatabaseMigrationRepository, Migrator};
+
+$capsule = new Illuminate\Database\Capsule\Manager;
+$capsule->addConnection(['driver' => 'sqlite'], 'tenant');
+$db = $capsule->getDatabaseManager();
+useTenant($db, 'acme');
+
+try {
+    $db->transaction(fn () => useTenant($db, 'other'));
+} catch (LogicException $e) {
+    echo $e->getMessage(), "\n";
+}
+
+$db->unprepared('CREATE TABLE parents(id INTEGER PRIMARY KEY AUTOINCREMENT); CREATE TABLE "a""b"(parent REFERENCES parents);
+    CREATE VIEW v AS SELECT * FROM parents; CREATE VIRTUAL TABLE words USING fts5(a);
+    INSERT INTO parents VALUES (1); INSERT INTO "a""b" VALUES (1)');
+$db->getSchemaBuilder()->dropAllTables();
+echo 'keys ', $db->selectOne('PRAGMA foreign_keys')->foreign_keys, "\n";
+
+mkdir('failing');
+file_put_contents('failing/2027_01_01_000001_half.php', '<?php return new class extends Illuminate\Database\Migrations\Migration {
+    public function up() { $GLOBALS["db"]->unprepared("CREATE TABLE half(a); SELECT * FROM absent"); } };');
+$log = new DatabaseMigrationRepository($db, 'migrations');
+$log->createRepository();
+try {
+    (new Migrator($log, $db, new Illuminate\Filesystem\Filesystem))->run(['failing']);
+} catch (PDOException $e) {
+    echo $e->getMessage(), "\n";
+}
