@@ -304,10 +304,11 @@ static bool may_commit(const struct session *s, const struct request *r, const s
 }
 
 // A writer's baton doesn't say that its transaction is lost. Only a broken foreign key leaves one
-// open after its COMMIT.
+// open after its COMMIT. On a file, a transaction that has written is never busy before that, and
+// Eloquent counts on it: it doesn't roll a busy nested transaction back.
 static bool shows_loss(const struct transaction *t, const struct control *c, struct verdict v,
                        const struct failure *f) {
-    return f->code == SQLITE_ABORT_ROLLBACK || v.doubtful ||
+    return f->code == SQLITE_ABORT_ROLLBACK || v.doubtful || (t->wrote && is_busy(f->code)) ||
            (f->code && (f->code & 0xff) != SQLITE_CONSTRAINT && transaction_commits(t, c));
 }
 
@@ -349,13 +350,17 @@ static int run(struct session *s, const struct request *r, const struct control 
     struct scanner sql = {r->sql, strlen(r->sql)};
     bool writes = sql_writes(sql, r->kind) || (t->begin && strcmp(t->begin, "BEGIN") != 0);
     int rc = writes || (t->wrote && transaction_commits(t, c)) ? turn_await(&s->turn, &s->http) : 0;
-    if (rc) return fail(f, rc, "%s", sqlite3_errstr(rc));
+    if (rc) {
+        fail(f, rc, "%s", sqlite3_errstr(rc));
+        if (t->wrote) settle(s, r, c, (struct verdict){0}, f);
+        return f->code;
+    }
 
     struct request sent = *r;
     sent.defers_keys = s->defers_keys;
     sent.begin = t->begin;
     deliver(s, &sent, c, a, f);
-    t->wrote |= writes && t->phase;
+    t->wrote |= writes && t->phase && !is_busy(f->code);
 
     // Outside a transaction, the server keeps this PRAGMA only for its request.
     struct pragma p = sql_pragma(sql);

@@ -10,7 +10,8 @@
 #include "real.h"
 
 // That program has one thread. No other sets these.
-static struct failure unheard;
+static struct failure unheard; // the latest, until the program asks for its message
+static struct failure first;   // that should change the exit status, heard or not
 static bool reported;
 
 void shell_report(void) {
@@ -23,7 +24,8 @@ void shell_report(void) {
 static void fail_at_exit(int status, void *unused) {
     (void)unused;
     shell_report();
-    if (status || !reported) return;
+    if (status || !(reported || first.code)) return;
+    if (!reported) (void)fprintf(stderr, "Error: %s\n", first.message);
     (void)fflush(NULL);
     _exit(EXIT_FAILURE);
 }
@@ -36,6 +38,8 @@ void shell_note(const struct failure *f) {
     if (!watching) watching = on_exit(fail_at_exit, NULL) == 0;
     shell_report();
     fail(&unheard, f->code, "%s", f->message);
+    bool skips_a_row = (f->code & 0xff) == SQLITE_CONSTRAINT || f->code == SQLITE_MISMATCH;
+    if (!first.code && !skips_a_row) fail(&first, f->code, "%s", f->message);
 }
 
 const char *sqlite3_errmsg(sqlite3 *db) {

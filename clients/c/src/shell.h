@@ -1,6 +1,6 @@
 // The sqlite3 program ignores the errors of statements that can't fail on a file, such as the
-// COMMIT of .import. So in that program, a failure whose message nobody has asked for goes to the
-// standard error, and the program exits with 1. In any other, these do nothing.
+// COMMIT of .import, and .dump writes its own into the dump. So in that program, such a failure
+// goes to the standard error, and makes it exit with 1. In any other, these do nothing.
 #pragma once
 
 #include "failure.h"

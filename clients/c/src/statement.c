@@ -95,7 +95,10 @@ void statement_describe(struct statement *s) {
 
 // SQLite takes no mutex for this, so it takes one only to ask the server.
 void statement_need_columns(struct statement *s) {
-    if (!s->stepped) driver = ASKS_FIRST;
+    if (!s->stepped) {
+        s->told = true;
+        driver = ASKS_FIRST;
+    }
     if (s->has_columns || !s->may_give_rows || s->failure.code || s->running) return;
     connection_lock(s->connection);
     statement_describe(s);
@@ -222,7 +225,7 @@ int sqlite3_prepare_v3(sqlite3 *db, const char *sql, int size, unsigned flags,
 
 // The program may read the rows by the columns that it was told.
 static int check_presumed(struct statement *s, struct failure *f) {
-    if (!s->presumed || same_columns(s, &s->answer)) {
+    if (!s->presumed || !s->told || same_columns(s, &s->answer)) {
         s->presumed = false;
         return SQLITE_OK;
     }

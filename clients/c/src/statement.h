@@ -15,6 +15,7 @@ struct statement {
     bool may_give_rows;
     bool is_scripted; // it comes from sqlite3_exec
     bool stepped;
+    bool told; // the program has asked for its columns before its first step
 
     // The row is SELECT ? AS name, ... on the shadow. It holds the current row's values, so SQLite
     // itself converts them. It is NULL if there are no columns.

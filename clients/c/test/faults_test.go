@@ -79,6 +79,14 @@ func refuse(status int, body string) fault {
 	return func(w http.ResponseWriter, _, _ []byte) { http.Error(w, body, status) }
 }
 
+// failWith gives the statement an error of its own, and leaves its stream as it is.
+func failWith(code, message string) fault {
+	return func(w http.ResponseWriter, _, answer []byte) {
+		_, baton, _ := bytes.Cut(answer, []byte(`"baton":`))
+		_, _ = fmt.Fprintf(w, `{"results":[{"type":"error","error":{"code":%q,"message":%q}}],"baton":%s`, code, message, baton)
+	}
+}
+
 func TestARequestWhoseAnswerIsLostAppliesOnce(t *testing.T) {
 	r := newRig(t)
 	r.shell(nameAt(r.proxy), "CREATE TABLE t(a);")
@@ -162,6 +170,14 @@ func TestAStreamedResultIsNeverBusyAfterItsFirstRow(t *testing.T) {
 	}
 }
 
+func TestATransactionThatHasWrittenIsLostIfItIsBusy(t *testing.T) {
+	r := newRig(t)
+	name := r.through(on("(2)", failWith("SQLITE_BUSY", "database is locked")))
+	got := r.shell(name, "CREATE TABLE t(a);", "BEGIN;", "INSERT INTO t VALUES (1);", "INSERT INTO t VALUES (2);", "COMMIT;")
+	matches(t, got, `^.*line 4: database is locked.*\n.*line 5: STREAM_EXPIRED.*$`)
+	r.want("SELECT count(*) FROM t", "0")
+}
+
 func TestAStampThatIsRefusedLeavesNoDoubt(t *testing.T) {
 	r := newRig(t)
 	name := r.through(refuse(http.StatusGatewayTimeout, `{"code":"KEY_EXPIRED","message":"too far ahead","error":"KEY_EXPIRED"}`))
@@ -176,7 +192,9 @@ func TestTheShellFailsWhereItWouldIgnoreAnError(t *testing.T) {
 		first.Do(r.cancel)
 		pass(w, request, answer)
 	}))
+	timedOut := r.through(on("FROM a", failWith("SQL_TIMEOUT", "too slow")))
 	for want, args := range map[string][]string{
+		"too slow":              {timedOut, ".dump"},
 		"STREAM_EXPIRED":        {cancelled, ".dump"},
 		"sha3":                  {nameAt(r.proxy), ".sha3sum"},
 		"table_column_metadata": {nameAt(r.proxy), ".parameter set :cents 750", "UPDATE a SET cents = :cents"},

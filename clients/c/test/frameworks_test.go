@@ -149,10 +149,10 @@ func TestActiveRecord(t *testing.T) {
 
 func TestJDBC(t *testing.T) {
 	r := newLendingRig(t)
-	java := append(r.setUpJDBC(absolute(t, "testdata/App.java"))[1:], "App")
-	matches(t, output(t, r.command("java", append(java, "migrate")...)), `^accounts: id name balance\nentries refers to accounts\nnew key 3$`)
+	java := append(r.setUpJDBC(absolute(t, "testdata/App.java")), "App")
+	matches(t, output(t, r.command("env", append(java, "migrate")...)), `^accounts: id name balance\nentries refers to accounts\nnew key 3$`)
 	r.wantRebuiltAccounts("CASCADE")
-	r.keepsBooks("java", java...)
+	r.keepsBooks("env", java...)
 }
 
 // pythonOf returns the interpreter that is installed beside a program.
