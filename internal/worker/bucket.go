@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"paddock/internal/base/clock"
+	"paddock/internal/storage"
 	"paddock/internal/storage/leaselist"
 	"paddock/internal/storage/s3"
 )
@@ -21,6 +22,7 @@ func (w *worker) openBucket(ctx context.Context, metrics *leaselist.Metrics) (*s
 	if err != nil {
 		return nil, err
 	}
+	w.bucket = bucket
 	w.lists = bucket.KeepLists(leaselist.Config{
 		Worker: w.Node.Name, Uptime: clock.Uptime, Metrics: metrics, Logger: w.Node.Logger,
 		Era: func() string { return fmt.Sprint(w.records.Current().Rewound) },
@@ -34,6 +36,15 @@ func (w *worker) openBucket(ctx context.Context, metrics *leaselist.Metrics) (*s
 		return nil
 	})
 	return bucket, nil
+}
+
+// addChecksums goes beneath the worker's guards, since it changes no head.
+func (w *worker) addChecksums() {
+	if w.bucket == nil {
+		return
+	}
+	elected := w.elected(storage.ChecksumsName)
+	w.bucket.AddChecksums(w.ctx, func() bool { return w.binding.Serves() && elected() }, w.Node.Logger)
 }
 
 func (w *worker) keepLists() {

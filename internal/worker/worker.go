@@ -28,6 +28,7 @@ import (
 	"paddock/internal/storage/isolation"
 	"paddock/internal/storage/leaselist"
 	"paddock/internal/storage/metered"
+	"paddock/internal/storage/s3"
 	"paddock/internal/store"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/borrower"
@@ -73,6 +74,7 @@ type worker struct {
 	storage   storage.Storage
 	stores    *store.Client    // nil with S3
 	lists     *leaselist.Lists // nil with stores
+	bucket    *s3.Storage      // likewise
 	binding   *cluster.Binding
 	isolation *isolation.Watch
 	records   *cluster.Records
@@ -282,6 +284,7 @@ func (w *worker) startChores(context.Context) error {
 	}
 	w.tasks.Go(func() { janitor.Run(w.ctx) })
 	w.tasks.Go(w.keepLists)
+	w.tasks.Go(w.addChecksums)
 	w.tasks.Go(func() { w.past.Run(w.ctx) })
 	w.tasks.Go(func() { w.migrations.Run(w.ctx) })
 	w.tasks.Go(func() { w.keepReserve(w.ctx) })
