@@ -285,12 +285,20 @@ func (s *Storage) pages(ctx context.Context, folder, prefix, after string, size 
 		if after >= prefix && after != "" {
 			start = folder + after
 		}
-		for page, err := range s.objects(ctx, folder+prefix, start, size) {
-			keys := make([]listed, len(page))
-			for i, o := range page {
-				keys[i] = listed{strings.TrimPrefix(aws.ToString(o.Key), *s.key(folder)), aws.ToString(o.ETag)}
+		asked := prefix
+		if prefix == "." || prefix == ".." { // which MinIO refuses, as part of a path
+			asked = ""
+		}
+		for page, err := range s.objects(ctx, folder+asked, start, size) {
+			keys, beyond := make([]listed, 0, len(page)), false
+			for _, o := range page {
+				if key := strings.TrimPrefix(aws.ToString(o.Key), *s.key(folder)); strings.HasPrefix(key, prefix) {
+					keys = append(keys, listed{key, aws.ToString(o.ETag)})
+				} else if key > prefix {
+					beyond = true
+				}
 			}
-			if !yield(keys, err) {
+			if !yield(keys, err) || beyond {
 				return
 			}
 		}

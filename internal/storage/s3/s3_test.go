@@ -41,6 +41,22 @@ func TestOnARealServer(t *testing.T) {
 	})
 	t.Run("heads that have no checksum", func(t *testing.T) { testUnchecked(t, server) })
 	t.Run("the pass that gives them one", func(t *testing.T) { testAddChecksums(t, server) })
+	t.Run("a server that takes a lone dot for part of a path, as MinIO does", func(t *testing.T) {
+		s, ctx := open(t, s3test.Proxy(t, server, func(r *http.Request) s3test.Fault {
+			if strings.HasSuffix(r.URL.Query().Get("prefix"), "/.") {
+				return s3test.Deny
+			}
+			return s3test.None
+		}), "dots"), t.Context()
+		_, err := storage.Reserve(ctx, s)
+		must(t, err)
+		for _, name := range []string{storage.RecordName, "a", "b", "c"} {
+			must(t, s.Publish(ctx, name, storagetest.Head(1, 0)))
+		}
+		if page, err := s.List(ctx, storage.Query{Prefix: ".", Limit: 3}); err != nil || len(page.Entries) != 2 || page.Next != "" {
+			t.Errorf("Paddock's own names are %+v: %v", page, err)
+		}
+	})
 	t.Run("lists of leases", func(t *testing.T) { testLists(t, server) })
 	t.Run("contract with hedges that meet their own writes", func(t *testing.T) { hedgedContract(t, server, "hedged", true) })
 	t.Run("contract with writes that arrive after their hedges", func(t *testing.T) { hedgedContract(t, server, "overtaken", false) })
