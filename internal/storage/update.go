@@ -15,6 +15,9 @@ import (
 // rivalReads is how long a rival may need from its claim to its head, counted in reads.
 const rivalReads = 12
 
+// longestChange bounds what a rival is given for its change, since ours may have been slow only through a pause.
+const longestChange = 30 * time.Second
+
 var rivalPolls = backoff.Policy{First: 5 * time.Millisecond, Last: 100 * time.Millisecond}
 
 // A Change is given a new lease number and the current head, and returns the head to publish.
@@ -31,27 +34,33 @@ func Update(ctx context.Context, s Heads, name string, change Change) (lease.Hea
 // UpdateUnless is [Update], but asks before each claim whether that is needless, since it would disturb a writer
 // or undo a rival's work. If so, it returns the head as it was read.
 func UpdateUnless(ctx context.Context, s Heads, name string, needless func(State) (bool, error), change Change) (head lease.Head, err error) {
+	turn := timing.RivalTurn
 	for losses := range rivalPolls.Tries(ctx) {
-		state, failure := awaitTurn(ctx, s, name, losses > 0)
+		state, failure := awaitTurn(ctx, s, name, losses > 0, turn)
 		if failure != nil {
 			return lease.Head{}, failure
 		}
 		if done, failure := needless(state); done || failure != nil {
 			return state.Head, failure
 		}
-		if head, err = updateOnce(ctx, s, name, max(state.Promised, state.Head.Lease)+1, change); !errors.Is(err, ErrStale) {
+		var changeTook time.Duration
+		timed := func(n lease.Number, found lease.Head) (lease.Head, error) {
+			defer func(began time.Time) { changeTook = time.Since(began) }(time.Now())
+			return change(n, found)
+		}
+		if head, err = updateOnce(ctx, s, name, max(state.Promised, state.Head.Lease)+1, timed); !errors.Is(err, ErrStale) {
 			return head, err
 		}
+		turn = max(turn, timing.RivalTurn+min(2*changeTook, longestChange)) // a rival's change is likely to be as slow
 	}
 	return lease.Head{}, errors.Join(err, ctx.Err())
 }
 
 // awaitTurn reads a name's state. If it is known to be contested, that is once the latest claim has its head, or
 // has had its time. Those who waited then try the same number, so the losers undo nothing.
-func awaitTurn(ctx context.Context, s Heads, name string, contested bool) (State, error) {
+func awaitTurn(ctx context.Context, s Heads, name string, contested bool, turn time.Duration) (State, error) {
 	var rival lease.Number
 	var since time.Time
-	turn := timing.RivalTurn
 	for polls := 1; ; polls++ {
 		began := time.Now()
 		state, err := s.Read(ctx, name)

@@ -40,6 +40,30 @@ func TestRivalUpdatesTakeTurnsOnSlowStorage(t *testing.T) {
 	}
 }
 
+func TestRivalUpdatesTakeTurnsThoughTheirChangesAreSlow(t *testing.T) {
+	const rivals = 3
+	for _, slow := range []time.Duration{900 * time.Millisecond, 2 * time.Second, 10 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			s := metered.New(memory.New(), time.Millisecond, nil)
+			ctx, cancel := context.WithTimeout(t.Context(), 2*rivals*slow)
+			defer cancel()
+			var all sync.WaitGroup
+			for i := range rivals {
+				all.Go(func() {
+					time.Sleep(time.Duration(i) * slow * 7 / 10)
+					if _, err := storage.Update(ctx, s, "a", func(_ lease.Number, head lease.Head) (lease.Head, error) {
+						time.Sleep(slow)
+						return head, ctx.Err()
+					}); err != nil {
+						t.Errorf("at %v a change: %v", slow, err)
+					}
+				})
+			}
+			all.Wait()
+		})
+	}
+}
+
 func TestAnUpdateOutwaitsARivalThatHasDied(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, began, tries := memory.New(), time.Now(), 0

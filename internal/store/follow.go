@@ -85,7 +85,7 @@ func (n *node) catchUp(l *link, from *report) bool {
 		}
 	}
 	// Even if it has no entries, this pass has the peer put the position on disk.
-	err := newPass(n, l, query{table: disk.Log, from: l.cursor.Load().Key(), to: from.Log.Key(), limit: pageRows}).run()
+	err := newPass(n, l, logSpan(*l.cursor.Load(), *from.Log), *from.Log).run()
 	if errors.Is(err, storage.ErrUnlisted) {
 		l.cursor.Store(new(disk.Position))
 	}
@@ -104,7 +104,7 @@ func (n *node) compareAll(l *link) (done bool) {
 	if !n.heads.awaitScan(n.ctx, l.index) {
 		return false
 	}
-	return !slices.Contains(n.files.links, l) || newPass(n, l, query{table: disk.Files, limit: pageRows}).run() == nil
+	return !slices.Contains(n.files.links, l) || newPass(n, l, query{table: disk.Files, limit: pageRows}, *l.cursor.Load()).run() == nil
 }
 
 // ranThroughout says whether the peer is still the start that gave a report. Another may have answered from another directory.

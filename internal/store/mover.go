@@ -44,9 +44,12 @@ type mover struct {
 	droppedAt time.Time // see [mover.dropStrays]
 	batch     int       // how many slots to seal together
 	sizedAt   time.Time
+	rival     rivalry
 
-	failing    atomic.Bool // the latest step
-	ahead      atomic.Bool // its own group is, as in errAhead
+	failing    atomic.Bool            // the latest step
+	ahead      atomic.Bool            // its own group is, as in errAhead
+	traded     atomic.Bool            // if so, as in [slots.Map.TradedWithFirst]
+	cramped    atomic.Pointer[noRoom] // why the latest step began no batch, if that was for want of room
 	age        olddisk.Age
 	advancedAt atomic.Pointer[time.Time]
 }
@@ -71,6 +74,9 @@ func (m *mover) getsOn() bool {
 
 func (m *mover) run() {
 	rest := func() time.Duration {
+		if m.cramped.Load() != nil { // each step lists a batch
+			return dropEvery
+		}
 		if !m.age.Judged() && !m.failing.Load() {
 			return followEvery
 		}
@@ -82,6 +88,8 @@ func (m *mover) run() {
 			if more, err = m.step(ctx); err != nil && ctx.Err() == nil {
 				m.node.Logger.Warn("moving slots; will try again", "error", err)
 			}
+			cramped, _ := errors.AsType[*noRoom](err)
+			m.cramped.Store(cramped)
 			m.failing.Store(err != nil)
 			m.advance()
 		}
@@ -152,6 +160,7 @@ func (m *mover) keepCopy(ctx context.Context, own *place, now *knownMap, to int)
 	if err := m.judgeAge(ctx, now, to); err != nil {
 		return false, err
 	}
+	m.traded.Store(own.TradedWithFirst(now.Map))
 	if m.ahead.Store(!now.Covers(own.Map)); m.ahead.Load() {
 		return false, errors.Join(errAhead, m.finishAlone(ctx, now, to), m.reopen(ctx, now.Map, to))
 	}
@@ -192,10 +201,13 @@ func (m *mover) trim(ctx context.Context, c *copier) error {
 	return nil
 }
 
-// settle settles a head of the map that was only read (S3). If that has been claimed since, perhaps by someone who will never
-// publish, it fails, and publishes the map anew, at the first group and at any others that it is given.
+// settle settles a head of the map that was only read (S3). If that has been claimed since, it fails. Whoever did may never publish,
+// so after their turn it publishes the map anew, at the first group and at any others that it is given.
 func (m *mover) settle(ctx context.Context, head lease.Head, groups ...[]string) error {
 	_, err := m.client.stores.race(ctx, m.node.First, headRequest(boundPublish(storage.SlotMapName, head, newClaimantID())))
+	if errors.Is(err, storage.ErrStale) && !m.rival.outwaited(head, time.Now()) {
+		return errRepublished
+	}
 	for _, group := range groups {
 		if err == nil {
 			err = m.announce(ctx, head, group)
@@ -209,7 +221,7 @@ func (m *mover) settle(ctx context.Context, head lease.Head, groups ...[]string)
 }
 
 var (
-	errRepublished = errors.New("the map has been published anew")
+	errRepublished = errors.New("the map is being published anew")
 	errReweighed   = errors.New("the weights have changed")
 )
 
@@ -244,6 +256,9 @@ func (m *mover) move(ctx context.Context, now *slots.Map, files *copier, from, t
 	source, batch := files.source, files.batch
 	if now.Serves(from, batch[0]) { // not sealed yet
 		if err := m.checkBetween(ctx, now, batch, from, to); err != nil {
+			return err
+		}
+		if err := files.checkRoom(ctx); err != nil {
 			return err
 		}
 		if err := files.run(ctx, false); err != nil {

@@ -26,6 +26,7 @@ type pass struct {
 	*node
 	peer       *link
 	list       query
+	ahead      disk.Position // how far [pass.lookAhead] has come in the peer's log, if that is to be read
 	transfers  transfers
 	incomplete atomic.Bool // this walk has set something aside
 
@@ -33,27 +34,43 @@ type pass struct {
 	left map[string]bool // to the other pass, which may yet fail
 }
 
-func newPass(n *node, peer *link, list query) *pass {
-	return &pass{node: n, peer: peer, list: list, transfers: newTransfers(storage.MaxFile), left: map[string]bool{}}
+func newPass(n *node, peer *link, list query, ahead disk.Position) *pass {
+	return &pass{node: n, peer: peer, list: list, ahead: ahead, transfers: newTransfers(storage.MaxFile), left: map[string]bool{}}
 }
 
 // run gives up only when the node stops, or with [storage.ErrUnlisted] if the peer's log lacks the span. A file that it can't take
-// holds up nothing else, least of all the deletions that would make room for it: it goes through the peer's list again.
+// holds up nothing else, least of all the deletions that would make room for it: it takes what has come since, and goes through the peer's list again.
 func (p *pass) run() error {
 	for range passRetries.Tries(p.ctx) {
 		began := time.Now()
 		p.incomplete.Store(false)
-		if err := p.walk(); err != nil || !p.incomplete.Load() {
+		if err := p.walk(p.list); err != nil || !p.incomplete.Load() {
 			return cmp.Or(err, p.disk.Sync())
 		}
-		ctxtime.Sleep(p.ctx, min(time.Since(began), longestRest))
+		rest := min(time.Since(began), longestRest)
+		p.lookAhead()
+		ctxtime.Sleep(p.ctx, rest)
 	}
 	return p.ctx.Err()
 }
 
-func (p *pass) walk() (err error) {
+// lookAhead goes once over the peer's log up to its present end. It moves no cursor, so a later pass finds whatever it can't take.
+func (p *pass) lookAhead() {
+	r := p.peer.report()
+	if p.ahead.Start == 0 || r == nil || r.Log == nil || r.Log.Start == 0 || *r.Log == p.ahead {
+		return
+	}
+	_ = p.walk(logSpan(p.ahead, *r.Log)) // if the log has lost the position, the next look starts from its end
+	p.ahead = *r.Log
+}
+
+func logSpan(from, to disk.Position) query {
+	return query{table: disk.Log, from: from.Key(), to: to.Key(), limit: pageRows}
+}
+
+func (p *pass) walk(q query) (err error) {
 	clear(p.left)
-	for q, more := p.list, true; more; more = q.from != "" {
+	for more := true; more; more = q.from != "" {
 		p.insist("listing the data of store "+p.peer.name, func() error {
 			if err = p.takePage(&q); errors.Is(err, storage.ErrUnlisted) {
 				return nil

@@ -1,12 +1,15 @@
 package store
 
 import (
+	"errors"
+	"os"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/base/peer/peertest"
+	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/storage"
 	"paddock/internal/storage/storagetest"
 	"paddock/internal/store/disk"
@@ -66,11 +69,32 @@ func TestAHeadThatHasReturnedIsTakenFromALogThatAlsoHasItsLastStay(t *testing.T)
 	peer.heads.takeIn(name, state(9, nil))
 
 	end, _ := peer.disk.LogEnd()
-	q := query{table: disk.Log, from: cursor.Key(), to: end.Key(), limit: pageRows}
+	q := logSpan(cursor, end)
 	got, err := peer.logPage(q, true)
 	must(t, err)
-	_, err = newPass(own, own.links[0], q).takeHeads(got.rows)
+	_, err = newPass(own, own.links[0], q, end).takeHeads(got.rows)
 	if must(t, err); own.disk.State(name).Head.Lease != 9 {
 		t.Errorf("the store has passed over the head, and has %+v", own.disk.State(name))
 	}
+}
+
+func TestAStoreThatCanTakeNoFileStillTakesTheDeletionsThatItHasMissed(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	r, ctx := newRig(t, first), t.Context()
+	must(t, os.Remove(r.path("c", "packs"))) // so that it can store no file
+	must(t, r.PutFile(ctx, tenant(1), 1, "1-a", content(1)))
+	r.await("the store to keep asking both peers for that file", func() bool { return min(r.calls("a", opFetch), r.calls("b", opFetch)) > 2 })
+
+	key := disk.FileKey(tenant(0), "1-a")
+	for _, store := range first[:2] {
+		deletion := fileRequest(opErase, key, nil)
+		deletion.moving = true
+		_, err := ask(ctx, r.stores.peers, store, deletion)
+		must(t, err)
+	}
+	r.await("the deletion to arrive", func() bool {
+		_, err := ask(ctx, r.stores.peers, "c", fileRequest(opFetch, key, nil))
+		return errors.Is(err, disk.ErrDeleted)
+	})
 }

@@ -130,9 +130,7 @@ func (n *node) trouble() (what, remedy string) {
 		return doubt.Error(), "Put back the group's latest directories. If those are gone for good, `paddock accept-loss --stores` goes on without what it lacks."
 	}
 	if n.mover.ahead.Load() {
-		return errAhead.Error(), "Put back the first group's latest directories, or copies of all groups from one moment. " +
-			"If groups have been added, weighed or drained since that copy, do the same again, in the same order. " +
-			"If this group has no slots, stop its three stores and start them on empty directories."
+		return errAhead.Error(), remedyWhenAhead(n.mover.traded.Load())
 	}
 	if place := n.heads.table.place.Load(); place.sealedFor() > timing.Hold {
 		return fmt.Sprintf("%d slots stay sealed on their way to its group, so their tenants can't open", len(place.Arriving(place.group))),
@@ -169,6 +167,9 @@ func (n *node) trouble() (what, remedy string) {
 	}
 	if lost := n.lostFiles(false); lost != "" {
 		return lost, "Its log names each. Bring back a store's packs, or purge those tenants and restore them from a backup."
+	}
+	if cramped := n.mover.cramped.Load(); cramped != nil {
+		return cramped.Error(), "Free space on that store, lower its group's weight, or add a group of stores."
 	}
 	return "", ""
 }
@@ -221,4 +222,14 @@ func tradeCard(ctx context.Context, peers *caller, store string, card *olddisk.C
 		return nil, err
 	}
 	return r, nil
+}
+
+func remedyWhenAhead(tradedWithFirst bool) string {
+	const putBack, empty = "Put back the first group's latest directories, or copies of all groups from one moment. ",
+		"If this group has no slots, stop its three stores and start them on empty directories."
+	if tradedWithFirst {
+		return putBack + "Slots have left or joined the first group since its copy, so their tenants lack all later commits, and repeating that change won't help. " +
+			"If you have no such directories, restore a backup into a new cluster. " + empty
+	}
+	return putBack + "If groups have been added, weighed or drained since that copy, do the same again, in the same order. " + empty
 }

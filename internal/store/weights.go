@@ -46,6 +46,7 @@ func (c *Client) WeighGroup(ctx context.Context, group, weight int) error {
 }
 
 // checkRoom refuses a change that gives a group more slots, if one of its disks couldn't take them. A full group takes no checkpoints.
+// It goes by the mean size of a slot, so [copier.checkRoom] has the last word.
 func checkRoom(old, next *slots.Map, stores []NodeStatus) error {
 	perSlot := map[int]int64{}
 	for _, s := range stores {
@@ -61,8 +62,8 @@ func checkRoom(old, next *slots.Map, stores []NodeStatus) error {
 				bytes += perSlot[from]
 			}
 		}
-		if bytes > s.Free {
-			return fmt.Errorf("store %s would get about %d MB more, and has room for %d: add a group first, or free some space", s.Name, bytes/1e6, s.Free/1e6)
+		if room := roomForMoves(s.Used, s.Free); bytes > room {
+			return fmt.Errorf("store %s would get about %d MB more, and has room for %d: add a group first, or free some space", s.Name, bytes/1e6, room/1e6)
 		}
 	}
 	return nil

@@ -207,3 +207,53 @@ func TestNoGroupIsGivenMoreThanItHasRoomFor(t *testing.T) {
 		}
 	}
 }
+
+func TestAMoveStopsBeforeABatchThatWouldFillAStore(t *testing.T) {
+	t.Parallel()
+	r, n := newRig(t, first), idleNode(t, "d")
+	batch, numbers := firstBatch(t, 1)
+	must(t, r.PutFile(t.Context(), tenant(numbers[0]), 1, "1-a", make([]byte, 1e6)))
+	added, err := slots.First(first).With(second)
+	must(t, err)
+	n.mover.client = r.Client
+	files := &copier{mover: n.mover, source: first, batch: batch}
+
+	n.links[1].latest.Store(&report{Used: 50e6, Free: 2e6}) // which is its own tenants' to use
+	err = n.mover.move(t.Context(), added, files, 0, 1)
+	if cramped, _ := errors.AsType[*noRoom](err); cramped == nil || cramped.store != "f" || cramped.needed != 1e6 {
+		t.Errorf("the move gave %v", err)
+	}
+	n.links[1].latest.Store(&report{Used: 50e6, Free: 4e6})
+	must(t, files.checkRoom(t.Context()))
+}
+
+func TestOnlyAChangeAmongLaterGroupsIsSaidToBeWorthRepeating(t *testing.T) {
+	before, err := slots.First(first).With(second)
+	must(t, err)
+	before, err = movedAll(t, before, 0, 1).Weigh(0, 0)
+	must(t, err)
+	before = movedAll(t, before, 0, 1)
+	before, err = before.With(third)
+	must(t, err)
+	refilled, err := before.Weigh(0, DefaultWeight)
+	must(t, err)
+	refilled = movedAll(t, refilled, 1, 0)
+	drained, err := refilled.Weigh(0, 0)
+	must(t, err)
+	slot := refilled.Owned(0)[1:2]
+	to := 1 + slices.IndexFunc([]int{1, 2}, func(g int) bool { return slices.Contains(drained.Share(g), slot[0]) })
+	left, err := drained.Seal(slot, 0, to)
+	must(t, err)
+	for what, c := range map[string]struct {
+		copied, later *slots.Map
+		repeats       bool
+	}{
+		"between later groups": {before, movedAll(t, before, 1, 2), true},
+		"into the first":       {before, refilled, false},
+		"out of the first":     {refilled, left.Open(slot, to), false},
+	} {
+		if remedy := remedyWhenAhead(c.later.TradedWithFirst(c.copied)); strings.Contains(remedy, "the same again") != c.repeats {
+			t.Errorf("after slots have moved %s, the status says: %s", what, remedy)
+		}
+	}
+}

@@ -2,7 +2,7 @@
 
 Status: fixed
 Area: storage
-Severity: wrong answer
+Severity: wrong
 
 **Found** by an independent tester (a model). A weight was changed while the link between two groups of stores was slow. A client wrote to a tenant whose slot had just moved, and created another.
 A query at another worker then gave the first one's old content, left the second out, and ended well.

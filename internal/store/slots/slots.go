@@ -146,6 +146,15 @@ func (m *Map) Covers(other *Map) bool {
 	return m.shares(other, moveNumber(uint8(other.even-1), uint16(len(other.Changes)))) && len(where(behind)) == 0
 }
 
+// TradedWithFirst says whether the map has moved some slot out of the first group, or into it, further than that group's own map has.
+// The two groups then have different histories of the slot, and no repeated change reconciles those.
+func (m *Map) TradedWithFirst(first *Map) bool {
+	return len(where(func(slot int) bool {
+		further := m.Arrival(slot) > first.Arrival(slot) || m.departure(slot) > first.departure(slot)
+		return further && (first.Next[slot] == 0 || m.Next[slot] == 0)
+	})) > 0
+}
+
 // shares says whether two maps have the same groups and changes, up to and including the one that caused the moves with that number.
 func (m *Map) shares(other *Map, move int) bool {
 	groups, changes := move+1, max(move-maxGroups, 0)
