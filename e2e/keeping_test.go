@@ -35,9 +35,11 @@ func (s site) copyStorage() (goBack func()) {
 	}
 }
 
-// tryBackup runs a command that needs no cluster, and that may fail.
+// tryBackup runs a command that may fail.
 func (s site) tryBackup(args ...string) (string, error) {
-	out, err := exec.CommandContext(s.t.Context(), devtest.Binary(s.t), append([]string{"backup"}, args...)...).Output()
+	cmd := exec.CommandContext(s.t.Context(), devtest.Binary(s.t), append([]string{"backup"}, args...)...)
+	cmd.Env = append(os.Environ(), s.terminal().Env...)
+	out, err := cmd.CombinedOutput()
 	return string(out), err
 }
 
@@ -75,7 +77,7 @@ func TestAnOldCopyOfStorageUndoesNoOrderToKeep(t *testing.T) {
 		t.Errorf("the group has %+v, and its tag was to be kept until %v", tags, kept)
 	}
 	s.awaitStatus(true, "january of books")
-	s.awaitStatus(true, "no history, tag, deleted tenant or snapshot expires")
+	cli.Prints("no history, tag, deleted tenant or snapshot expires", "status")
 	cli.Prints("", "retention 1s --yes")
 	cli.Prints("Created", "tenant undelete free --as proof")
 
@@ -112,6 +114,61 @@ func TestAShredSparesAKeyThatOnlyTheBackupHasUnlessItIsToldNotTo(t *testing.T) {
 	s.backUp(place)
 	s.cli.Fails("was shredded", "backup export", export("late")...)
 	s.cli.Prints("Wrote", "backup export", export("early")...)
+}
+
+func TestAShredSparesTheKeyOfATagThatItCouldNotKnowOf(t *testing.T) {
+	s, place := startFileSite(t), t.TempDir()
+	master, _ := s.masterFile()
+	s.cli.Prints("", "group encrypt default --kms", master)
+	for _, name := range []string{"acme", "named"} {
+		s.sql(s.create(name, ""), "CREATE TABLE t AS SELECT 7").gives("")
+	}
+	s.cli.Prints("", "tag create closed --keep 10y --tenant named")
+	untagged := s.backUp(place, "--keys", t.TempDir())
+	goBack := s.copyStorage()
+	s.cli.Prints("", "tag create closed --keep 10y --tenant acme")
+	tagged := s.backUp(place)
+	export := func(name string) []string {
+		return []string{place, name + "@closed", filepath.Join(t.TempDir(), "copy.db"), "--snapshot", tagged}
+	}
+
+	next := fileSite(t)
+	if complaint := next.restoreCluster(place, "--no-fence", "--snapshot", untagged); complaint != "" {
+		t.Fatal(complaint)
+	}
+	next.restoreTerminal().Fails("KEPT.*--left-behind", "tenant shred acme")
+
+	goBack()
+	s.cli.Prints("", "tenant shred acme")
+	s.cli.Prints("", "tenant shred named --tags closed")
+	s.backUp(place)
+	s.cli.Prints("Wrote", "backup export", export("acme")...)
+	s.cli.Fails("was shredded", "backup export", export("named")...)
+	s.cli.Prints(`has: 1 \(acme\)`, "status")
+	s.cli.Prints("", "tenant shred acme --left-behind")
+	s.backUp(place)
+	s.cli.Fails("was shredded", "backup export", export("acme")...)
+}
+
+func TestARestoreFinishesWithoutADeletedTenantThatIsDamaged(t *testing.T) {
+	s, place := startFileSite(t), t.TempDir()
+	s.tagTwo()
+	id := s.show("leaves").ID
+	s.cli.Prints("", "tenant delete leaves")
+	s.backUp(place)
+	files, _ := filepath.Glob(filepath.Join(place, "files", id[:2], id+"-*"))
+	for _, file := range files {
+		s.must(os.Remove(file))
+	}
+	s.must(s.StartAfresh(t.Context()))
+	if complaint := s.restoreCluster(place); !strings.Contains(complaint, "restoring leaves") {
+		t.Fatalf("the restore said %q", complaint)
+	}
+	if complaint := s.restoreCluster(place, "--without", "leaves"); complaint != "" {
+		t.Fatal(complaint)
+	}
+	s.restoreTerminal().Fails("", "query --group default --at december", "SELECT * FROM t")
+	s.sqlAt(s.AdminToken, "stays@december", "SELECT * FROM t").gives("7")
 }
 
 func TestTheStatusNamesAShredThatAnOldCopyHasUndone(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -188,6 +187,9 @@ func (j backupJob) prune(ctx context.Context, justMade string) error {
 		return err
 	}
 	pruned, err := backup.PruneIfDue(ctx, j.cluster, j.place, days)
+	if pruned.Waiting != "" {
+		j.log.Warn(pruned.Waiting)
+	}
 	if pruned.Deleted > 0 {
 		j.log.Info(prunedText(pruned), "keep_days", days)
 	}
@@ -283,8 +285,12 @@ func (conn *connection) backupPrune() *cobra.Command {
 		if len(pruned.Holds) > 0 {
 			said += "\nKept all that restores or commands hold. If those have ended, delete these objects and prune again: " + strings.Join(pruned.Holds, ", ")
 		}
-		for _, key := range slices.Sorted(maps.Keys(pruned.LastTags)) {
-			said += fmt.Sprintf("\nKept %s, which has the last copy of %s, since storage has lost that. To give it up, delete that object and prune again.", key, pruned.LastTags[key])
+		var last []string
+		for key, tag := range pruned.LastTags {
+			last = append(last, fmt.Sprintf("%s (%s)", key, tag))
+		}
+		if slices.Sort(last); len(last) > 0 {
+			said += "\nKept the last copies of tags that storage has lost. To give those up, delete these objects and prune again: " + strings.Join(last, ", ")
 		}
 		return errors.Join(conn.printLine(cmd, pruned, "%s", said), err)
 	})

@@ -79,6 +79,9 @@ func reportServing(cmd *cobra.Command, r *backup.Restore, o backup.RestoreOption
 	if n := r.LeftBehind; n > 0 {
 		cmd.PrintErrf("The tags of %d deleted tenants stay only in this place, so keep it. `paddock backup export PLACE TENANT@TAG FILE` reads them.\n", n)
 	}
+	if r.Earlier {
+		cmd.PrintErrln("Whatever came after that snapshot stays only in this place, with any later tags, so keep it.")
+	}
 	if r.Migrations && !r.Repeated {
 		cmd.PrintErrln(unconfirmedNote)
 	}

@@ -46,7 +46,7 @@ type copier struct {
 }
 
 func newCopier(cluster *Cluster, place Place, log *slog.Logger) *copier {
-	return &copier{cluster: cluster, place: place, log: log, budget: newBudget(), auditor: newAuditor(place), keys: keyCopier{cluster, keyFinder(place, nil)}, templates: templateSet{lacked: map[lease.TenantID]string{}}}
+	return &copier{cluster: cluster, place: place, log: log, budget: newBudget(), auditor: newAuditor(place), keys: newKeyCopier(cluster, place), templates: templateSet{lacked: map[lease.TenantID]string{}}}
 }
 
 func (c *copier) lost(key string) bool { return c.present != nil && !c.present.has(key) }

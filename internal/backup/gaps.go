@@ -110,6 +110,8 @@ func (v *View) checkWithout(ctx context.Context, without []string) error {
 			if err := v.checkLost(ctx, lost[0]); err != nil {
 				return fmt.Errorf("can't leave out %s: %w", name, err)
 			}
+		} else if kept, _ := v.snapshot.namesakes(ctx, v.place, name); len(kept) > 0 { // or else the name must be a live one's
+			continue
 		} else if _, ok, err := v.Find(ctx, name); restore.IsStretch(name) || err == nil && !ok && !slices.Contains(v.snapshot.Missed, name) {
 			return fmt.Errorf("can't leave out %s: %w (a template goes by %sNAME)", name, errNotListed, storage.TemplatePrefix)
 		}

@@ -46,7 +46,7 @@ func RememberKeys(ctx context.Context, c *Cluster, keyed Place) (Place, error) {
 	if known, _ := keyLocation(ctx, place); known == location { // if that can't be read, it is written again
 		return place, nil
 	}
-	copier := keyCopier{c, keyFinder(keyed, nil)}
+	copier := newKeyCopier(c, keyed)
 	note, err := copier.catchUp(ctx, api.KeyBackup{})
 	if err == nil {
 		err = copier.report(ctx, note, 0) // now, so that a cluster restored from the first snapshot knows of the place too
@@ -91,6 +91,11 @@ func claimKeyPlace(ctx context.Context, c *Cluster, place Place) error {
 type keyCopier struct {
 	cluster *Cluster
 	open    func(context.Context) (keyPlace, error)
+	data    Place // that the keys are for
+}
+
+func newKeyCopier(c *Cluster, place Place) keyCopier {
+	return keyCopier{c, keyFinder(place, nil), place}
 }
 
 // place refuses one that [RememberKeys] hasn't marked, such as a directory on which nothing is mounted.
@@ -150,7 +155,10 @@ func (c keyCopier) catchUp(ctx context.Context, last api.KeyBackup) (api.KeyBack
 	}
 	for _, tenant := range slices.Compact(slices.Sorted(slices.Values(tenants))) {
 		if tenant != "" && !strings.HasPrefix(tenant, ".") { // which only notes an order
-			err = errors.Join(err, c.compare(ctx, p, tenant, nil))
+			spared, failure := c.compare(ctx, p, tenant, nil)
+			if err = errors.Join(err, failure); len(spared) > 0 && !slices.Contains(note.Lost.Tenants, tenant) && err == nil {
+				note.Lost, err = c.compareAll(ctx, p)
+			}
 		}
 	}
 	if err != nil {
@@ -172,15 +180,16 @@ func (c keyCopier) compareAll(ctx context.Context, p keyPlace) (api.LostKeys, er
 			return api.LostKeys{}, err
 		}
 	}
-	if err := c.compare(ctx, p, "", held); err != nil || len(held) == 0 {
+	spared, err := c.compare(ctx, p, "", held)
+	if err != nil || len(held)+len(spared) == 0 {
 		return api.LostKeys{}, err
 	}
-	return c.lostAmong(ctx, p, held)
+	return c.lostAmong(ctx, p, held, spared)
 }
 
-// lostAmong describes the place's keys that the cluster lacks, given the hashes of the names that it didn't list.
+// lostAmong describes the place's keys that the cluster lacks, given the hashes of the names that it didn't list, and those that were spared.
 // It shreds one only on a waiver, since nobody has been asked about its tenant's tags.
-func (c keyCopier) lostAmong(ctx context.Context, p keyPlace, unlisted map[uint64]uint64) (lost api.LostKeys, _ error) {
+func (c keyCopier) lostAmong(ctx context.Context, p keyPlace, unlisted map[uint64]uint64, spared []keys.Record) (lost api.LostKeys, _ error) {
 	var names []string
 	if err := p.List(ctx, keysFolder, func(object string, _ Tier) error {
 		name, whole := recordIn(object)
@@ -221,7 +230,7 @@ func (c keyCopier) lostAmong(ctx context.Context, p keyPlace, unlisted map[uint6
 		}
 		return append(list, one)
 	}
-	for _, r := range records {
+	for _, r := range append(records, spared...) {
 		if r.Live() {
 			lost = api.LostKeys{Count: lost.Count + 1, Tenants: add(lost.Tenants, r.TenantName()), KMS: add(lost.KMS, r.KMS)}
 		}
@@ -238,8 +247,8 @@ func (c keyCopier) clusterLacks(ctx context.Context, name string) (bool, error) 
 }
 
 // compare copies what the place lacks of the keys of one name, or of all, and takes each that the cluster has out of held.
-// Only a shred deletes one that the cluster lacks.
-func (c keyCopier) compare(ctx context.Context, p keyPlace, tenant string, held map[uint64]uint64) error {
+// Only a shred deletes one that the cluster lacks. It returns those that it has spared a shred.
+func (c keyCopier) compare(ctx context.Context, p keyPlace, tenant string, held map[uint64]uint64) (spared []keys.Record, _ error) {
 	var copying errgroup.Group
 	copying.SetLimit(namesAtOnce)
 	var mu sync.Mutex
@@ -248,7 +257,8 @@ func (c keyCopier) compare(ctx context.Context, p keyPlace, tenant string, held 
 		page, err := c.cluster.keysOf(ctx, tenant, after)
 		if err != nil || len(page.Names) == 0 {
 			_ = copying.Wait()
-			return cmp.Or(err, failure)
+			slices.SortFunc(spared, func(a, b keys.Record) int { return strings.Compare(a.Name, b.Name) })
+			return spared, cmp.Or(err, failure)
 		}
 		for _, stored := range page.Names {
 			r, err := parseKey(stored)
@@ -258,11 +268,18 @@ func (c keyCopier) compare(ctx context.Context, p keyPlace, tenant string, held 
 				continue
 			}
 			copying.Go(func() error {
-				if err == nil {
+				var needed keys.Record
+				if err == nil && r.Shredded {
+					needed, err = c.stillNeeded(ctx, p, r)
+				}
+				if err == nil && !needed.Live() {
 					err = p.keep(ctx, r)
 				}
 				mu.Lock()
 				defer mu.Unlock()
+				if needed.Live() {
+					spared = append(spared, needed)
+				}
 				failure = cmp.Or(failure, err)
 				return nil
 			})

@@ -10,6 +10,7 @@ import (
 	"paddock/api"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
+	"paddock/internal/worker/keys"
 	"paddock/internal/worker/pages/pagefile"
 	"paddock/internal/worker/tenant/deleted"
 	"paddock/internal/worker/tenant/tags"
@@ -102,4 +103,50 @@ func (p *pruning) lastTagIn(ctx context.Context, id string) (string, error) {
 		}
 	}
 	return "", nil
+}
+
+// stillNeeded returns the place's copy of a key that has been shredded, if that opens a tag which storage had lost. The shred
+// wasn't asked about that one. Otherwise it returns none.
+func (c keyCopier) stillNeeded(ctx context.Context, p keyPlace, shred keys.Record) (none keys.Record, _ error) {
+	key, err := p.find(ctx, shred.Name)
+	if destroyed(err) || err == nil && !key.Live() {
+		return none, nil
+	} else if err != nil {
+		return none, err
+	}
+	source, err := c.cluster.describe(ctx, "follow/cluster")
+	if err != nil {
+		return none, err
+	}
+	name := shred.TenantName()
+	record, err := recordOf(source)
+	if err != nil || !record.MayHaveLost(name) {
+		return none, err
+	}
+	found, err := surveyPlace(ctx, c.data) // first, since a copy is set aside before it leaves
+	if err != nil {
+		return none, err
+	}
+	states, err := Asides(ctx, c.data)
+	if err != nil && !destroyed(err) {
+		return none, err
+	}
+	states = slices.DeleteFunc(states, func(s *Snapshot) bool { return !slices.Contains(s.Aside, name) })
+	for _, s := range append(states, found.newest) {
+		copies, err := s.copiesOf(ctx, c.data, name)
+		if err != nil && !destroyed(err) {
+			return none, err
+		}
+		for _, e := range copies {
+			if e.keyName(name) != shred.Name {
+				continue
+			}
+			if lost, err := lostTags(ctx, c.data, record, source.Time, e); err != nil {
+				return none, err
+			} else if len(lost) > 0 {
+				return key, nil
+			}
+		}
+	}
+	return none, nil
 }

@@ -85,8 +85,8 @@ func PruneIfDue(ctx context.Context, c *Cluster, place Place, days int) (Pruned,
 		return Pruned{}, err
 	}
 	record, _, err := orders(ctx, c, found.newest)
-	if errors.Is(err, errUnconfirmed) { // which the status reports
-		return Pruned{}, nil
+	if errors.Is(err, errUnconfirmed) {
+		return Pruned{Waiting: err.Error()}, nil
 	} else if err != nil {
 		return Pruned{}, err
 	}
@@ -110,6 +110,8 @@ type Pruned struct {
 	LegalHolds map[string]string `json:"legal_holds,omitempty"`
 	// LastTags has the key of each aside that would have gone but for a tag which storage has lost, and that tag.
 	LastTags map[string]string `json:"last_tags,omitempty"`
+	// Waiting is why a prune that was due has been put off.
+	Waiting string `json:"-"`
 }
 
 // Prune deletes all snapshots but the latest and one for each of so many days before it, and then

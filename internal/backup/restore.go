@@ -75,6 +75,8 @@ type Restore struct {
 	Fenced bool
 	// Rival is the id of any other cluster whose restore had fenced the place.
 	Rival string
+	// Earlier says that the place has later states than the snapshot.
+	Earlier bool
 	// LeftBehind counts the deleted tenants that are kept, and that only the place will have.
 	LeftBehind int
 	// Unsound is set at the end. It has the names that were restored as the backup has them, but that it never had whole.
@@ -155,11 +157,11 @@ func (r *Restore) complete(ctx context.Context, view *View, keyed Place, order *
 		}
 		view.kept, r.Cut.WithKept = kept, r.Cut.WithKept || err == nil
 	}
-	last, err := lastRecord(ctx, r.place, r.Snapshot)
+	last, err := lastState(ctx, r.place, r.Snapshot)
 	if err != nil {
 		return err
 	}
-	later, err := recordOf(last)
+	later, err := recordOf(last.Cluster)
 	if err != nil {
 		return err
 	}
@@ -168,8 +170,12 @@ func (r *Restore) complete(ctx context.Context, view *View, keyed Place, order *
 		return err
 	}
 	plan, err := view.restoration(ctx, later, slices.Compact(slices.Sorted(slices.Values(append(without, r.without...)))))
-	if err == nil && later.Encrypts() && (!last.Time.Equal(r.Snapshot.Cluster.Time) || len(r.Snapshot.Missed) > 0) {
+	r.Earlier = last.ID != r.Snapshot.ID && r.Cut.Tips == nil
+	if err == nil && later.Encrypts() && (r.Earlier || len(r.Snapshot.Missed) > 0) {
 		err = view.upholdKeys(ctx, keyed, &plan)
+	}
+	if err == nil && later.Encrypts() && r.Earlier && view.lacksTagsOf(ctx, last, later) {
+		plan.record.TagsLeftBefore = time.Now().UTC()
 	}
 	if err != nil {
 		return err
@@ -316,6 +322,7 @@ func (o RestoreOptions) order(ctx context.Context, place Place) (order api.Rebui
 }
 
 func (r *Restore) send(ctx context.Context, cut Cut, order api.Rebuild) (_ api.Token, err error) {
+	order.Unconfirmed = false // a restored record always is, and release 0.6.0 refuses the field
 	if order.Cut, err = json.Marshal(cut); err != nil {
 		return api.Token{}, err
 	}

@@ -4,17 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 	"time"
 
-	"paddock/api"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/parallel"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
 	"paddock/internal/worker/keys"
+	"paddock/internal/worker/pages/pagefile"
 	"paddock/internal/worker/restore"
+	"paddock/internal/worker/tenant/deleted"
 	"paddock/internal/worker/tenant/tags"
 )
 
@@ -159,24 +161,50 @@ func (v *View) countLeftBehind(ctx context.Context, l *lacks, keptAt time.Time, 
 	return left, unread
 }
 
-// lastRecord returns the latest cluster record that can be read from the place. An earlier snapshot may have been chosen because later ones are damaged.
-func lastRecord(ctx context.Context, place Place, chosen *Snapshot) (last api.StoredCluster, _ error) {
+// lastState returns the latest that can be read from the place. An earlier snapshot may have been chosen because later ones are damaged.
+func lastState(ctx context.Context, place Place, chosen *Snapshot) (*Snapshot, error) {
 	found, err := surveyPlace(ctx, place)
 	if err == nil && found.newest.ID > chosen.ID {
-		return found.newest.Cluster, nil
+		return found.newest, nil
 	}
 	if !ruined(err) {
-		return chosen.Cluster, err
+		return chosen, err
 	}
 	ids, err := IDs(ctx, place)
 	for i := len(ids) - 1; i >= 0 && ids[i] > chosen.ID; i-- {
-		if s, err := loadSnapshot(ctx, place, snapshotKey(ids[i])); err == nil {
-			return s.Cluster, nil
-		} else if !ruined(err) {
-			return last, err
+		if s, err := loadSnapshot(ctx, place, snapshotKey(ids[i])); !ruined(err) {
+			return s, err
 		}
 	}
-	return chosen.Cluster, err
+	return chosen, err
+}
+
+// lacksTagsOf says whether a later state has a tag that is still to be kept, of an encrypted tenant that the view has without it. In doubt it does.
+func (v *View) lacksTagsOf(ctx context.Context, later *Snapshot, record *cluster.Record) bool {
+	for _, all := range []iter.Seq2[entry, error]{later.Kept.entries(ctx, v.place), later.tenants(ctx, v.place)} {
+		for is, err := range all {
+			if err != nil {
+				return true
+			}
+			if m := is.manifest(); !m.Encrypted() || m.Tags.Table == (pagefile.Block{}) {
+				continue
+			}
+			name := deleted.NameIn(is.Name)
+			live, err := v.find(ctx, v.snapshot, name)
+			if err != nil && !errors.Is(err, errNotListed) {
+				return true
+			}
+			copies := append(slices.Clip(v.kept.byName[name]), live)
+			i := slices.IndexFunc(copies, func(e entry) bool { return e.head.Tenant == is.head.Tenant })
+			if i < 0 || copies[i].manifest().Tags.Table == is.manifest().Tags.Table { // a shred asks about the key of a tenant that the cluster lacks
+				continue
+			}
+			if lost, err := lostTags(ctx, v.place, record, later.Time, is, copies[i]); err != nil || len(lost) > 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // upholdKeys finds the tenants that are plain in the snapshot, and have got a master key of their own since, or have been shredded.

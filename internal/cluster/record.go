@@ -74,6 +74,8 @@ type Record struct {
 	Series map[uint64]Backup `json:"series,omitempty"`
 	// Restore says where that snapshot is.
 	Restore *Restore `json:"restore,omitempty"`
+	// TagsLeftBefore is the time of a restore from an earlier snapshot, whose tenants had later tags in the place.
+	TagsLeftBefore time.Time `json:"tags_left_before,omitzero"`
 	// AwaitedKeys goes by tenants' names: see [Record.AwaitKey].
 	AwaitedKeys map[string]OwnKey `json:"awaited_keys,omitempty"`
 	// Used says that a creation has begun, so that no restore can (B1).

@@ -50,12 +50,19 @@ func (t *Tenants) waive(ctx context.Context, w cluster.Waiver) (err error) {
 	})
 }
 
-// judgeKeeping names what doesn't expire because of a doubt.
-func (s survey) judgeKeeping(f *findings) {
-	if s.record.Unconfirmed() {
-		f.note("Repeat any legal hold, tag, longer retention, order to encrypt or shred that it lacks, and then run `paddock migrate confirm`.",
-			"The cluster's settings may have gone back with storage, so no history, tag, deleted tenant or snapshot expires.")
+// unconfirmed is only a hint, since a cluster may have been so for years, and a roll waits until no problem is left.
+func (s survey) unconfirmed() []api.Problem {
+	if !s.record.Unconfirmed() {
+		return nil
 	}
+	return []api.Problem{{
+		What: "The cluster's settings may have gone back with storage, so no history, tag, deleted tenant or snapshot expires.",
+		Do:   "Repeat any legal hold, tag, longer retention, order to encrypt or shred that they lack, and then run `paddock migrate confirm`.",
+	}}
+}
+
+// judgeKeeping names what storage has lost or damaged of the orders to keep and to erase.
+func (s survey) judgeKeeping(f *findings) {
 	var lost []string
 	for _, tag := range s.record.LostTags {
 		lost = append(lost, fmt.Sprintf("%s of %s", tag.Name, migrate.GroupName(tag.Group)))

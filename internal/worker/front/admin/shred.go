@@ -14,6 +14,7 @@ import (
 	"paddock/internal/storage"
 	"paddock/internal/worker/keys"
 	"paddock/internal/worker/pages"
+	"paddock/internal/worker/pages/pagefile"
 	"paddock/internal/worker/tenant/deleted"
 )
 
@@ -131,10 +132,14 @@ func (t *Tenants) checkNoneLeftBehind(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
+	hasAllTags := func(head lease.Head) bool {
+		m, _ := pagefile.ParseManifest(head.Manifest) // or else it may be from before the restore
+		return !time.UnixMicro(m.Began()).Before(t.Record().TagsLeftBefore)
+	}
 	for _, r := range records {
-		live := state.Head.Exists() && state.Head.Tenant == r.Tenant
-		if r.Live() && !live && !slices.ContainsFunc(kept, func(k deleted.Tenant) bool { return k.Head.Tenant == r.Tenant }) {
-			return api.Errorf(api.Kept, "this cluster was restored, and has the key of an earlier %[1]s, whose tags may be in the old backup: "+
+		live := state.Head.Exists() && state.Head.Tenant == r.Tenant && hasAllTags(state.Head)
+		if r.Live() && !live && !slices.ContainsFunc(kept, func(k deleted.Tenant) bool { return k.Head.Tenant == r.Tenant && hasAllTags(k.Head) }) {
+			return api.Errorf(api.Kept, "this cluster was restored, and has a key of %[1]s whose tags may be only in the old backup: "+
 				"see them with `paddock backup tags OLD-PLACE %[1]s`, and add --left-behind to erase those too", name)
 		}
 	}

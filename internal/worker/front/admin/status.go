@@ -168,7 +168,7 @@ func (s survey) judge() api.Status {
 	judgeLag(s.lag, &f)
 	s.judgeMigrations(&f)
 	status := api.Status{Redundant: len(f.risks) == 0, Problems: append(append([]api.Problem{}, f.risks...), f.notes...)}
-	status.Hints = s.hints()
+	status.Hints = append(s.unconfirmed(), s.hints()...)
 	status.ZoneRedundant, status.ZoneSummary = s.judgeZones(status.Redundant)
 	switch {
 	case !status.Redundant:
