@@ -25,6 +25,8 @@ const (
 	HeaderClock = "Paddock-Clock"
 	// HeaderUser names the person for whom an application sends SQL. A commit records it as that application's claim.
 	HeaderUser = "Paddock-User"
+	// HeaderRun carries [Fix.Run].
+	HeaderRun = "Paddock-Run"
 	// HeaderFromBackup carries [Import.FromBackup]. It is no parameter, since a worker of 0.5.0 refuses those that it doesn't know.
 	HeaderFromBackup = "Paddock-From-Backup"
 	// HeaderBorrow says that an SQL request may begin a transaction, whose next requests would come to the same worker. If that is

@@ -79,7 +79,7 @@ type Rollout struct {
 }
 
 // WhyUnconfirmed explains [MigrationStatus.Unconfirmed], and says what to do.
-const WhyUnconfirmed = "the cluster's migrations may have gone back with its storage, and may lack an amendment, a rollback or a pause. " +
+const WhyUnconfirmed = "the cluster's migrations may have gone back with its storage, and may lack a migration, an amendment, a rollback or a pause. " +
 	"Repeat any that they lack, in each group, and then run `paddock migrate confirm`"
 
 // Sweep is the body of POST /v1/migrations/sweep.

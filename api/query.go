@@ -30,6 +30,9 @@ type Fix struct {
 	Query
 	Key    string `json:"key"` // which the tenant keeps for good, so that the fix can be sent again
 	DryRun bool   `json:"dry_run,omitempty"`
+	// Run, as [HeaderRun], is the same in all the requests of one run of the fix, and in no other. A tenant that
+	// this run has changed before a failure is then reported as changed, and not as having had the fix.
+	Run string `json:"-"`
 }
 
 // WrongSchema is the code of a tenant that wasn't queried or fixed, since it has other migrations than the rest.
@@ -41,13 +44,14 @@ const ContentLines = "application/x-ndjson"
 // A QueryLine with a Tenant is that tenant's result or error. Those come in order of name. Any other line says how far the
 // query has come, or that it is done, or why it has stopped. An answer that doesn't end with Done is incomplete.
 type QueryLine struct {
-	Tenant  string   `json:"tenant,omitempty"`
-	TXID    *uint64  `json:"txid,omitempty"` // the tenant's last commit that the result reflects
-	Columns []string `json:"columns,omitzero"`
-	Rows    Rows     `json:"rows,omitzero"`
-	Changes *int64   `json:"changes,omitempty"` // the rows that a fix changed, or would change
-	Already bool     `json:"already,omitempty"` // it did so in an earlier run
-	Lacks   string   `json:"lacks,omitempty"`   // with AnySchema, the first migration that the tenant doesn't have
+	Tenant   string   `json:"tenant,omitempty"`
+	TXID     *uint64  `json:"txid,omitempty"` // the tenant's last commit that the result reflects
+	Columns  []string `json:"columns,omitzero"`
+	Rows     Rows     `json:"rows,omitzero"`
+	Changes  *int64   `json:"changes,omitempty"`  // the rows that a fix changed, or would change
+	Already  bool     `json:"already,omitempty"`  // it did so in an earlier run
+	Recalled bool     `json:"recalled,omitempty"` // it did so in this run, whose first answer was lost with its rows
+	Lacks    string   `json:"lacks,omitempty"`    // with AnySchema, the first migration that the tenant doesn't have
 
 	Code  Code   `json:"code,omitempty"`
 	Error string `json:"error,omitempty"` // the code, a colon and a message

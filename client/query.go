@@ -2,7 +2,9 @@ package client
 
 import (
 	"bufio"
+	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,11 +22,12 @@ import (
 
 // A TenantResult is one tenant's part of a query or a fix across tenants.
 type TenantResult struct {
-	Tenant  string
-	Result         // RowsAffected is what a fix changed, or would change
-	Already bool   // the tenant had the fix already
-	Lacks   string // with AnySchema, the first migration that the tenant doesn't have
-	After   string // as [api.Query.After], it resumes the query after this tenant
+	Tenant   string
+	Result          // RowsAffected is what a fix changed, or would change
+	Already  bool   // the tenant had the fix already
+	Recalled bool   // this run changed it before a failure, which has lost any rows of its result
+	Lacks    string // with AnySchema, the first migration that the tenant doesn't have
+	After    string // as [api.Query.After], it resumes the query after this tenant
 }
 
 // QueryTenants runs one statement that reads on many tenants, and yields each one once, in order of name. It resumes
@@ -41,8 +44,8 @@ func (c *Client) QueryTenants(ctx context.Context, q api.Query) iter.Seq2[Tenant
 // so after any error it is safe to call again.
 func (c *Client) FixTenants(ctx context.Context, fix api.Fix) iter.Seq2[TenantResult, error] {
 	return func(yield func(TenantResult, error) bool) {
-		fix := fix
-		(&sweep{client: c, path: "/v1/fix", body: &fix, query: &fix.Query, yield: yield}).run(ctx)
+		fix, header := fix, http.Header{api.HeaderRun: {cmp.Or(fix.Run, rand.Text())}}
+		(&sweep{client: c, path: "/v1/fix", header: header, body: &fix, query: &fix.Query, yield: yield}).run(ctx)
 	}
 }
 
@@ -50,6 +53,7 @@ func (c *Client) FixTenants(ctx context.Context, fix api.Fix) iter.Seq2[TenantRe
 type sweep struct {
 	client *Client
 	path   string
+	header http.Header
 	body   any
 	query  *api.Query // within body
 	yield  func(TenantResult, error) bool
@@ -104,7 +108,7 @@ func (s *sweep) request(ctx context.Context) error {
 		return err
 	}
 	reply, err := s.client.sender.Send(ctx, &delivery.Request{
-		Method: http.MethodPost, Path: s.path, Token: s.client.token, Body: body, Repeatable: true, Kind: delivery.Download,
+		Method: http.MethodPost, Path: s.path, Token: s.client.token, Header: s.header, Body: body, Repeatable: true, Kind: delivery.Download,
 	})
 	if err != nil {
 		return err
@@ -145,7 +149,7 @@ func (s *sweep) take(line *api.QueryLine) (more bool, _ error) {
 }
 
 func tenantResult(line *api.QueryLine, after string) TenantResult {
-	r := TenantResult{Tenant: line.Tenant, Already: line.Already, Lacks: line.Lacks, After: after}
+	r := TenantResult{Tenant: line.Tenant, Already: line.Already, Recalled: line.Recalled, Lacks: line.Lacks, After: after}
 	r.Columns, r.Rows = line.Columns, make([]Row, len(line.Rows))
 	for i, values := range line.Rows {
 		r.Rows[i].Values = values

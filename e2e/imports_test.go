@@ -153,6 +153,10 @@ func TestDumps(t *testing.T) {
 		name := strings.TrimSuffix(filepath.Base(path), ".sql")
 		dump, err := os.ReadFile(path)
 		s.must(err)
+		if name == "d1" {
+			cli.With(string(dump)).Fails("end of dump", "tenant import d1 -")
+			dump = append(dump, "-- end of dump\n"...)
+		}
 		cli.With(gzipped(string(dump))).Prints("Created", "tenant import "+name+" -")
 		s.create(name+"-shell", "")
 		cli.With(string(dump)).Prints("^$", "shell "+name+"-shell")

@@ -72,7 +72,7 @@ func TestMigrationsNeverDamageBooks(t *testing.T) {
 				shell.With(script).Fails("paddock tenant import", "shell loaded --cluster", s.Dir)
 			}
 		}
-		shell.With("PRAGMA defer_foreign_keys=TRUE;\n"+rows).Prints("", "shell loaded --cluster", s.Dir)
+		shell.With("PRAGMA defer_foreign_keys=TRUE;\n"+rows+"-- end of dump\n").Prints("", "shell loaded --cluster", s.Dir)
 		s.sql(loaded, amounts).gives("5")
 	})
 	s.run("imports", func(s site) {

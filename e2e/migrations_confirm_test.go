@@ -42,7 +42,8 @@ func (s site) withWrongCents() {
 }
 
 // amendsCentsAgain requires that no tenant takes the wrong SQL, whatever is run before the operator confirms.
-func (s site) amendsCentsAgain(cli devtest.Terminal) {
+// known says that an operator's step has shown that storage went back.
+func (s site) amendsCentsAgain(cli devtest.Terminal, known bool) {
 	s.t.Helper()
 	tokens := []string{s.token("cold", ""), s.create("new", ""), s.create("templated", `{"template": "books"}`)}
 	refuse := func() {
@@ -54,12 +55,18 @@ func (s site) amendsCentsAgain(cli devtest.Terminal) {
 		cli.Prints(`\b7\b`, "shell cold", readCents)
 	}
 	refuse()
-	s.sql(s.token("current", ""), writeCents, readCents).gives("700 500")
+	current := s.token("current", "")
+	if known {
+		s.sql(current, writeCents).refused(api.Conflict).has("paddock migrate confirm")
+		s.sql(current, readCents).gives("700")
+	} else {
+		s.sql(current, writeCents, readCents).gives("700 500")
+		cli.With("CREATE TABLE notes(x)").Fails("nothing was changed.*`paddock migrate confirm`", "migrate add - --name 2_notes --group other")
+	}
 	s.awaitStatus(true, "paddock migrate confirm")
 	cli.Prints("paddock migrate confirm", "migrate sweep --rate 1000")
 	cli.Prints("", "migrate resume 2_cents")
 	cli.With(wrongCents).Prints("paddock migrate confirm", "migrate add - --name 2_cents")
-	cli.With("CREATE TABLE notes(x)").Fails("nothing was changed.*`paddock migrate confirm`", "migrate add - --name 2_notes --group other")
 	cli.Fails("all groups", "migrate confirm --group other")
 	refuse()
 
@@ -92,7 +99,7 @@ func TestAnOldCopyOfStorageGivesNoMigrationUntilItIsConfirmed(t *testing.T) {
 		s.must(os.Remove(filepath.Join(n.Dir, "cluster", "mark")))
 	}
 	s.must(s.Restart(t.Context())) // and nobody accepts the loss
-	s.amendsCentsAgain(cli)
+	s.amendsCentsAgain(cli, false)
 	s.importFile("copy", amended).is(http.StatusCreated)
 	s.sql(s.token("copy", ""), writeCents, readCents).gives("700 500")
 }
@@ -121,10 +128,10 @@ func TestATenantWhoseLogHasALostAmendmentKeepsIt(t *testing.T) {
 	s.must(s.Restart(t.Context()))
 	s.soon("the tenant serves", func() bool { return s.sql(acme, readCents).status == http.StatusOK })
 	cli.Prints("paddock migrate confirm", "accept-loss --all --yes")
-	cli.Fails("paddock migrate confirm", "migrate resume 2_cents")
 	cli.With(rightCents).Prints("", "migrate amend 2_cents -") // which needs no --keep
-	cli.Prints("", "migrate confirm")
 	cli.Prints("", "migrate resume 2_cents")
+	s.sql(s.create("initech", ""), readCents).refused(api.Conflict).has("paddock migrate confirm")
+	cli.Prints("", "migrate confirm")
 	for _, token := range []string{acme, s.create("globex", "")} {
 		s.sql(token, writeCents, readCents).gives("700 500")
 	}
@@ -153,7 +160,7 @@ func TestAStoreThatAcceptsALossGivesNoMigrationUntilItIsConfirmed(t *testing.T) 
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	s.withWrongCents()
 	s.acceptLossAtAStore()
-	s.amendsCentsAgain(s.terminal())
+	s.amendsCentsAgain(s.terminal(), true)
 }
 
 func TestARestoredClusterGivesNoMigrationUntilItIsConfirmed(t *testing.T) {
@@ -166,7 +173,32 @@ func TestARestoredClusterGivesNoMigrationUntilItIsConfirmed(t *testing.T) {
 	if said, ok := s.restoreClusterSays(place); !ok || !regexp.MustCompile("paddock migrate confirm").MatchString(said) {
 		t.Fatalf("the restore said: %s", said)
 	}
-	s.amendsCentsAgain(s.terminal())
+	s.amendsCentsAgain(s.terminal(), true)
+}
+
+func TestAMigrationThatTheBackupLacksConvertsNoNewWrite(t *testing.T) {
+	t.Parallel()
+	old, place := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir()
+	old.terminal().With("CREATE TABLE t AS SELECT 7 x").Prints("", "migrate add - --name 1_table")
+	for _, name := range []string{"open", "cold"} {
+		old.sql(old.create(name, ""), readCents).gives("7")
+	}
+	old.terminal().Prints("", "backup run", place)
+
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	if said, ok := s.restoreClusterSays(place); !ok {
+		t.Fatalf("the restore said: %s", said)
+	}
+	cli, open := s.terminal(), s.token("open", "")
+	s.sql(open, writeCents).refused(api.Conflict).has("paddock migrate confirm")
+	s.sql(open, readCents).gives("7")
+	s.awaitStatus(true, "refuse their applications' writes")
+	cli.With(rightCents).Prints("paddock migrate confirm", "migrate add - --name 2_cents")
+	s.sql(open, writeCents).refused(api.Conflict).has("paddock migrate confirm")
+	cli.Prints("", "migrate confirm")
+	for _, token := range []string{open, s.token("cold", "")} {
+		s.sql(token, writeCents, readCents).gives("700 500")
+	}
 }
 
 func TestAPowerCutAndAnEmptyWorkerNeedNoConfirmation(t *testing.T) {

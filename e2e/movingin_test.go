@@ -22,7 +22,7 @@ func TestMovingIn(t *testing.T) {
 	const forward = "CREATE TABLE s(id INTEGER PRIMARY KEY, boss REFERENCES s ON DELETE CASCADE);\nINSERT INTO s VALUES(1,2);\nINSERT INTO s VALUES(2,NULL);\n"
 	const laterParent = "BEGIN TRANSACTION;\nCREATE TABLE a(z REFERENCES z, note);\nINSERT INTO \"a\" VALUES(1,'one\r\ntwo');\nCREATE TABLE z(id INTEGER PRIMARY KEY);\nINSERT INTO \"z\" VALUES(1);\n"
 	for name, test := range map[string]struct{ script, query, want string }{
-		"d1":       {"PRAGMA defer_foreign_keys=TRUE;\n" + forward, "SELECT count(*) FROM s", "2"},
+		"d1":       {"PRAGMA defer_foreign_keys=TRUE;\n" + forward + "-- end of dump\n", "SELECT count(*) FROM s", "2"},
 		"iterdump": {laterParent + "COMMIT;\n", "SELECT hex(note) FROM a", "6F6E650D0A74776F"},
 		"dangling": {laterParent + "INSERT INTO \"a\" VALUES(9,'');\nCOMMIT;\n", "SELECT count(*) FROM a", "2"},
 		// What follows a long dump has its foreign keys again.
@@ -50,7 +50,7 @@ func TestMovingIn(t *testing.T) {
 		token := s.create("cut", "")
 		for _, rows := range []int{1, 600} {
 			start := "PRAGMA defer_foreign_keys=TRUE;\n" + forward + strings.Repeat("INSERT INTO s VALUES(NULL,2);\n", rows)
-			for _, last := range []string{"INSERT IN", "INSERT INTO s VALUES(NULL,", "INSERT INTO s VALUES(NULL,2)", "INSERT INTO s VALUES(1,2);"} {
+			for _, last := range []string{"INSERT IN", "INSERT INTO s VALUES(NULL,", "INSERT INTO s VALUES(NULL,2)", "INSERT INTO s VALUES(1,2);", ""} {
 				cli.With(start+last).Fails("cut short|UNIQUE", "shell cut")
 				s.sql(token, "SELECT count(*) FROM sqlite_schema").gives("0")
 			}

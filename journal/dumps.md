@@ -38,7 +38,8 @@ The shadow's `CREATE TABLE` can't be the signal: `.schema` prints those with no 
 
 They have no transaction and no last line. But D1 writes `sqlite_sequence` after all other tables, and Wrangler's table of migrations has `AUTOINCREMENT`. So a dump with such a table
 that ends before `sqlite_sequence` was cut. One made with `--table` lacks it too, so a dump of a single table is let in, and the refusal says how to mark another as whole.
-A cut among the indexes and triggers at the end still can't be seen.
+
+That left most cuts unseen, and no rule can see them all: a dump that is cut between two statements is, byte for byte, the whole dump of a smaller database. So the user must [declare the end](bugs/cut-d1-dump-loads.md).
 
 ## An independent test
 

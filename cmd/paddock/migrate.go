@@ -327,12 +327,12 @@ func (m migrator) follow(cmd *cobra.Command, c *client.Client) error {
 			return err
 		case s.FailedEverywhere != "":
 			return fmt.Errorf("%s has failed on every tenant that tried it, so deploy nothing that needs it. Tenants go on taking writes "+
-				"without it, until `paddock migrate amend %[1]s FILE` or `paddock migrate retry %[1]s`", s.FailedEverywhere)
+				"without it, until `paddock migrate amend %[1]s FILE` or `paddock migrate retry %[1]s`%s", s.FailedEverywhere, firstFailure(s.Failures))
 		case s.Astray > 0:
 			return fmt.Errorf("%d tenants have taken migrations that the group has lost, and may lack its new ones: add the whole folder again. "+
 				"If you have, run `paddock migrate sweep`", s.Astray)
 		case len(s.Failures) > 0:
-			return errors.New("a migration has failed on some tenants")
+			return errors.New("a migration has failed on some tenants" + firstFailure(s.Failures))
 		case len(s.Silent) > 0 && s.Unknown > 0:
 			return fmt.Errorf("the change is stored, but %d open tenants may still be served as before by %s: "+
 				"mend or stop that, and run this again", s.Unknown, strings.Join(s.Silent, ", "))

@@ -111,6 +111,14 @@ func printRefusing(w io.Writer, m api.MigrationProgress) {
 `, m.Name)
 }
 
+// firstFailure ends an error's message, since a deploy script may keep only that.
+func firstFailure(failures []api.MigrationResult) string {
+	if len(failures) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("\nOn %s: %s", failures[0].Tenant, printable(failures[0].Error))
+}
+
 func printFailures(w io.Writer, failures []api.MigrationResult) {
 	if len(failures) == 0 {
 		return

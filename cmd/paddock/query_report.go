@@ -93,7 +93,7 @@ func (p *queryReport) open(ctx context.Context, c *client.Client, stdout io.Writ
 		if file.Answered+file.Failed > 0 {
 			fmt.Fprintf(p.notes, "Resuming the query that began at %s, after %d tenants.\n", file.Began, file.Answered+file.Failed)
 		}
-		p.out, p.After, p.columns = file, file.After, file.Columns
+		p.out, p.After, p.columns, p.Run = file, file.After, file.Columns, file.Run
 		p.already, p.changed, p.changes = file.Already, file.Changed, file.Changes
 		p.answered.Store(file.Answered)
 		p.failed.Store(file.Failed)
@@ -126,6 +126,8 @@ func (p *queryReport) count(r client.TenantResult, failure error) {
 	case p.json:
 	case failure != nil:
 		fmt.Fprintf(p.notes, "%s: %s\n", r.Tenant, printable(failure.Error()))
+	case r.Recalled && p.into != "":
+		fmt.Fprintf(p.notes, "%s was changed just before a failure, so any rows that its script returned are missing.\n", r.Tenant)
 	case r.Lacks != "":
 		fmt.Fprintf(p.notes, "%s lacks the migration %s.\n", r.Tenant, r.Lacks)
 	}
@@ -176,7 +178,7 @@ func (o linesOutput) Add(r client.TenantResult, failure error) error {
 	if failure != nil {
 		return o.Encode(api.QueryLine{Tenant: r.Tenant, Code: client.Code(failure), Error: failure.Error()})
 	}
-	line := api.QueryLine{Tenant: r.Tenant, TXID: &r.TXID, Columns: r.Columns, Rows: make(api.Rows, len(r.Rows)), Already: r.Already, Lacks: r.Lacks}
+	line := api.QueryLine{Tenant: r.Tenant, TXID: &r.TXID, Columns: r.Columns, Rows: make(api.Rows, len(r.Rows)), Already: r.Already, Recalled: r.Recalled, Lacks: r.Lacks}
 	for i, row := range r.Rows {
 		line.Rows[i] = row.Values
 	}

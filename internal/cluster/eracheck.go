@@ -127,7 +127,7 @@ func (c *EraCheck) askAll() error {
 	}
 	_, err = c.records.Update(ctx, func(r *Record) error {
 		if !c.newEra(r) {
-			r.NoteOldCopy()
+			r.SuspectOldCopy()
 		}
 		return nil
 	})

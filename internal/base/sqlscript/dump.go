@@ -2,6 +2,7 @@ package sqlscript
 
 import (
 	"errors"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -14,6 +15,12 @@ const (
 	D1Opening     = sqltext.DumpDeferral + ";"
 )
 
+// DumpEnd is the comment with which a user declares that a dump of D1 is whole.
+const DumpEnd = "-- end of dump"
+
+// d1Statement matches what D1 writes after its opening, but for the rows of tables with bare names.
+var d1Statement = regexp.MustCompile(`^((?i:CREATE)\s|ANALYZE |INSERT INTO ("|sqlite_)|DELETE FROM sqlite_sequence;$)`)
+
 // failedDump is sqlite3's last line if it couldn't read all of the database.
 const failedDump = "ROLLBACK; -- due to errors"
 
@@ -22,6 +29,8 @@ var (
 		"For a tenant, use `paddock tenant export`. For a file, try `sqlite3 FILE .recover | sqlite3 new.db`, and import new.db")
 	errCutD1 = errors.New("a dump of D1 with AUTOINCREMENT has sqlite_sequence after its last table, and this one ends before that, so none of it was loaded: " +
 		"was it cut short? If it is whole, add the line `DELETE FROM sqlite_sequence WHERE 0;` at its end")
+	errUndeclaredD1 = errors.New("a dump of D1 doesn't show where it ends, and this one may have been cut short, so none of it was loaded. " +
+		"If it is whole, say so with the last line `" + DumpEnd + "`, as in `wrangler d1 export DB --output dump.sql && echo '" + DumpEnd + "' >> dump.sql`")
 )
 
 // A dump follows a script, to tell whether it is one, and whole.
@@ -30,6 +39,8 @@ type dump struct {
 	tables int
 	// counts means that a table has AUTOINCREMENT, and only other tables have come since.
 	counts bool
+	// edited means that it has had a statement which D1 doesn't write, and declared that [DumpEnd] has come since its last.
+	edited, declared bool
 }
 
 func (d *dump) opened() bool {
@@ -37,6 +48,9 @@ func (d *dump) opened() bool {
 }
 
 func (d *dump) note(sql string) {
+	if d.declared = false; d.first == D1Opening && sql != D1Opening && !d.edited {
+		d.edited = !d1Statement.MatchString(sql) && !sqltext.IsDumpRow([]byte(sql))
+	}
 	switch {
 	case d.first == "":
 		d.first = sql
@@ -57,6 +71,9 @@ func (d *dump) end() error {
 	}
 	return nil
 }
+
+// undeclared says whether the script is just as D1 writes them, so that it may have been cut between any two statements.
+func (d *dump) undeclared() bool { return d.first == D1Opening && !d.edited && !d.declared }
 
 // A word is a token of SQL, as it is spelled.
 type word string

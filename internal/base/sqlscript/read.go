@@ -34,7 +34,11 @@ var (
 func Read(script io.Reader) iter.Seq2[Statement, error] {
 	return func(yield func(Statement, error) bool) {
 		r := reader{yield: yield}
-		if err := r.read(script); err != nil && !r.stopped {
+		err := r.read(script)
+		if err == nil && r.dump.undeclared() {
+			err = errUndeclaredD1
+		}
+		if err != nil && !r.stopped {
 			yield(Statement{}, err)
 		}
 	}
@@ -116,6 +120,7 @@ func (r *reader) line(line string) error {
 		return fmt.Errorf("line %d: %w", r.lines, err)
 	}
 	r.emit(complete...)
+	r.dump.declared = r.dump.declared || !r.Unfinished() && strings.HasSuffix(strings.TrimSpace(line), DumpEnd)
 	return nil
 }
 

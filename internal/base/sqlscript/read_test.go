@@ -90,3 +90,36 @@ func TestALineOfManyStatementsTakesBoundedMemory(t *testing.T) {
 		t.Error(len(all), err)
 	}
 }
+
+func TestNoPartOfAD1DumpPassesForAWholeOne(t *testing.T) {
+	const dump = `PRAGMA defer_foreign_keys=TRUE;
+CREATE TABLE a(x);
+INSERT INTO "a" VALUES('
+-- end of dump
+');
+INSERT INTO "a" ("x") VALUES(2);
+DELETE FROM sqlite_sequence;
+CREATE UNIQUE INDEX i ON a(x);`
+	loads := func(script string) bool {
+		for s, err := range Read(strings.NewReader(script)) {
+			if err != nil || s.Unended {
+				return false
+			}
+		}
+		return true
+	}
+	for _, between := range []string{"", "\n", "\r\n"} {
+		whole := dump + between + DumpEnd
+		for cut := 1; cut < len(whole); cut++ {
+			if loads(whole[:cut]) {
+				t.Errorf("%q loads", whole[:cut])
+			}
+		}
+		if !loads(whole) || !loads(whole+between) || loads(whole+"\n"+dump) {
+			t.Errorf("%q doesn't load, or vouches for a second dump", whole)
+		}
+	}
+	if !loads(dump + "\nUPDATE a SET x = 3;") {
+		t.Error("a script that is no dump doesn't load")
+	}
+}

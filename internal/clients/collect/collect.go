@@ -28,12 +28,14 @@ const saveEvery = time.Second
 
 const schema = `
 CREATE TABLE IF NOT EXISTS query(request TEXT NOT NULL, began_at TEXT NOT NULL, after TEXT NOT NULL, columns TEXT NOT NULL);
+CREATE TABLE IF NOT EXISTS run(id TEXT NOT NULL);
 CREATE TABLE IF NOT EXISTS tenants(tenant TEXT PRIMARY KEY, txid INTEGER, changes INTEGER, already INTEGER, lacks TEXT, error TEXT) WITHOUT ROWID;`
 
 // A File has the tables results, with each row behind its tenant's name, tenants, with each one's txid or error, and query.
 type File struct {
 	// What an interrupted run of the same query has left.
 	Began                     string
+	Run                       string // see [api.Fix.Run]
 	After                     string
 	Columns                   []string
 	Answered, Failed          int64
@@ -108,6 +110,12 @@ func (f *File) resume(request order) error {
 	if err == nil {
 		err = f.tx.QueryRow(`SELECT (SELECT count(*) FROM tenants WHERE already), count(*), coalesce(sum(changes), 0) FROM tenants WHERE changes AND NOT already`).
 			Scan(&f.Already, &f.Changed, &f.Changes)
+	}
+	if err == nil {
+		_, err = f.tx.Exec(`INSERT INTO run SELECT hex(randomblob(16)) WHERE NOT EXISTS (SELECT 1 FROM run)`)
+	}
+	if err == nil {
+		err = f.tx.QueryRow(`SELECT id FROM run`).Scan(&f.Run)
 	}
 	if err == nil && string(found) != string(wanted) {
 		err = errors.New("another query, or one in another cluster, left this file unfinished: run that one again, or delete the file")

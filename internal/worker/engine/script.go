@@ -30,10 +30,24 @@ func (d *Database) newScript(ctx context.Context, req *Request) *Script {
 type scriptPolicy Script
 
 func (*scriptPolicy) refuse(sqltext.Kind, *sqlcall.Step) error { return nil }
-func (*scriptPolicy) judgePragma([]byte) error                 { return nil }
 func (*scriptPolicy) notePragma([]byte)                        {}
 func (*scriptPolicy) quotesStrings() bool                      { return false }
 func (s *scriptPolicy) keepsChildren() bool                    { return s.exec.migrating }
+
+var errKeysStillBroken = &sqlcall.Error{Code: "SQLITE_CONSTRAINT", Extended: "SQLITE_CONSTRAINT_FOREIGNKEY",
+	Message: "FOREIGN KEY constraint failed: keys are still broken where the fix turns defer_foreign_keys off"}
+
+// judgePragma keeps a fix's keys whole. A migration has rules of its own: see [Script.wrap].
+func (s *scriptPolicy) judgePragma(sql []byte) error {
+	if !s.exec.req.tab.fleetJob {
+		return nil
+	}
+	forgets, err := s.exec.conn.ForgetsKeys(sql)
+	if forgets {
+		return errKeysStillBroken
+	}
+	return err
+}
 
 func (s *scriptPolicy) cascadeError(sqltext.Kind) error {
 	if s.sparing {

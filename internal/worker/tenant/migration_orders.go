@@ -130,10 +130,10 @@ func (a *attempt) dryRun(ctx context.Context, sql string, then []string) (result
 		stall.waiting(false)
 		a.Begin()
 		start := time.Now()
-		err := s.Exec(sql)
+		err := migrate.RunMindful(queryOf(s), s.Exec, sql)
 		for i := 0; i < len(then) && err == nil; i++ {
 			s.Reconnect()
-			err = s.Exec(then[i])
+			err = migrate.RunMindful(queryOf(s), s.Exec, then[i])
 		}
 		if result.MS = time.Since(start).Seconds() * 1000; err == nil {
 			result.Changes = s.Changes()

@@ -121,3 +121,12 @@ func (c *Conn) SessionAfter(sql []byte) (after Session, err error) {
 	})
 	return after, err
 }
+
+// ForgetsKeys says whether a PRAGMA would turn defer_foreign_keys off while keys are broken, which SQLite then never reports.
+func (c *Conn) ForgetsKeys(sql []byte) (bool, error) {
+	if !c.on.Session.Defers() || !c.db.HasBrokenKeys() {
+		return false, nil
+	}
+	after, err := c.SessionAfter(sql)
+	return err == nil && !after.Defers(), err
+}

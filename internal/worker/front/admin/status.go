@@ -358,6 +358,9 @@ func (s survey) judgeMigrations(f *findings) {
 		f.note("Repeat any amendment, rollback or pause that they lack, in each group, and then run `paddock migrate confirm`.",
 			"The migrations may have gone back with storage. No tenant takes one, and those that lack one refuse their applications.")
 	}
+	if slices.ContainsFunc(plans, func(p *migrate.Plan) bool { return p.WentBack }) {
+		f.note("Add each group's latest migrations, and then run `paddock migrate confirm`.", "The tenants of groups with migrations refuse their applications' writes.")
+	}
 	for _, plan := range plans {
 		if stuck := plan.Stuck(unnoted...); len(stuck) > 0 {
 			f.note("`"+plan.Command()+" status` names the tenants, and says what to do. Once they are mended, `"+plan.Command()+" retry "+stuck[0]+"` clears this.",

@@ -32,7 +32,7 @@ func (s *Server) queryRoutes() {
 		return s.serveQuery(w, r, &fix, &fix.Query, func(ctx context.Context) (*query.Run, error) { return s.Queries.Query(ctx, fix.Query) })
 	})
 	s.adminReading(fixRoute, func(w *exchange, r *http.Request) error {
-		var fix api.Fix
+		fix := api.Fix{Run: r.Header.Get(api.HeaderRun)}
 		return s.serveQuery(w, r, &fix, &fix, func(ctx context.Context) (*query.Run, error) { return s.Queries.Fix(ctx, fix) })
 	})
 }

@@ -81,7 +81,7 @@ func asFailure(err error) error {
 // A had is what a database's content remembers of a fix. It is committed with the fix's changes, and goes where they go:
 // into forks, exports, dumps and backups, and away with a restore to before them.
 type had struct {
-	digest  string
+	digest  string // and after a space, the run that applied it, if that is known
 	changes int64
 }
 
@@ -116,10 +116,15 @@ func (j *Job) recall(keys map[string]had) ([]byte, error) {
 	if !found {
 		return nil, nil
 	}
-	if earlier.digest != j.Digest {
+	digest, run, _ := strings.Cut(earlier.digest, " ")
+	if digest != j.Digest {
 		return nil, api.Errorf(api.KeyReused, "the tenant has had a fix with the key %s, and other SQL or arguments. Give a new fix a new key", j.Key)
 	}
-	return fmt.Appendf(new(result).fields(), `,"changes":%d,"already":true`, earlier.changes), nil
+	when := "already"
+	if run != "" && run == j.RunID {
+		when = "recalled"
+	}
+	return fmt.Appendf(new(result).fields(), `,"changes":%d,%q:true`, earlier.changes, when), nil
 }
 
 func (j *Job) fix(s *engine.Script, schema Schema, r *result) ([]byte, error) {
@@ -142,8 +147,9 @@ func (j *Job) fix(s *engine.Script, schema Schema, r *result) ([]byte, error) {
 	if err == nil {
 		changes, err = j.execute(s, r)
 	}
-	do(`INSERT INTO main.`+table+`(key, digest, changes, applied_at) VALUES (?, ?, ?, datetime())`, j.Key, j.Digest, changes)
-	keys[j.Key] = had{j.Digest, changes}
+	digest := strings.TrimSpace(j.Digest + " " + j.RunID)
+	do(`INSERT INTO main.`+table+`(key, digest, changes, applied_at) VALUES (?, ?, ?, datetime())`, j.Key, digest, changes)
+	keys[j.Key] = had{digest, changes}
 	var after map[string]had
 	if err == nil {
 		after, _, err = readKeys(s)

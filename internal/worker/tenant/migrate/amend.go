@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"paddock/api"
+	"paddock/internal/base/level"
 )
 
 // Amend replaces a migration's SQL for the tenants that haven't taken it, and retries those on which it failed. With empty
@@ -73,6 +74,7 @@ func (p *Plan) amend(step int, sql string, rollback versionTag) {
 	s := &p.Steps[step]
 	if !sameText(s.SQL, sql) {
 		s.Amendments, s.Version, s.Strict = s.Amendments+1, versionOf(s.Name, sql), true
+		s.Mindful = level.Has(level.Fifth)
 		if rollback != 0 {
 			s.Rollback = rollback
 		}

@@ -15,7 +15,7 @@ import (
 
 // Behind says whether the tenant lacks a step that its application may count on.
 func (p *Plan) Behind(tenant string, at Progress) bool {
-	if at.Frozen() || at.hold == api.HeldAstray || p.outdated(at) >= 0 || p.AwaitsConfirmation(tenant, at) {
+	if p.WentBack || at.Frozen() || at.hold == api.HeldAstray || p.outdated(at) >= 0 || p.AwaitsConfirmation(tenant, at) {
 		return true
 	}
 	next := at.Level
@@ -50,10 +50,13 @@ func (p *Plan) Remedy(tenant string, at Progress) string {
 	if at.hold == api.HeldAstray {
 		return "the tenant takes no write, since " + whyAstray
 	}
-	name := p.Steps[at.Level].Name
 	if p.AwaitsConfirmation(tenant, at) {
-		return "the tenant lacks the migration " + name + ", and takes neither that nor any SQL of its application's, since " + api.WhyUnconfirmed
+		return "the tenant lacks the migration " + p.Steps[at.Level].Name + ", and takes neither that nor any SQL of its application's, since " + api.WhyUnconfirmed
 	}
+	if p.WentBack {
+		return "the tenant takes no write that a lost migration could later change, since " + api.WhyUnconfirmed
+	}
+	name := p.Steps[at.Level].Name
 	if at.unsure {
 		release += " --has NAME"
 	}

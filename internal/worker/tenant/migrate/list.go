@@ -129,7 +129,7 @@ func (p *Plan) Advance(q Query, run func(sql string) error, at Progress) error {
 	if err := p.relist(q, after); err != nil {
 		return during("writing "+listTable, err)
 	}
-	if err := run(p.Steps[at.Level].SQL); err != nil {
+	if err := p.Steps[at.Level].run(q, run); err != nil {
 		return err
 	}
 	listed, err := q.listed()

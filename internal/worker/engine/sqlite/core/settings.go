@@ -98,3 +98,13 @@ func (c *Conn) Switches() Switches {
 	}
 	return on
 }
+
+// HasBrokenKeys says whether the open transaction has put off the failure of a foreign key.
+func (c *Conn) HasBrokenKeys() bool {
+	const deferredKeys = 10 // SQLITE_DBSTATUS_DEFERRED_FKS
+	m := &c.m
+	out := m.push()
+	defer m.pop()
+	m.Xsqlite3_db_status(m.db, deferredKeys, out, out+4, 0)
+	return m.get32(out) != 0
+}
