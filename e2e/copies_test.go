@@ -83,6 +83,8 @@ func TestADumpKeepsItsTenantsRounding(t *testing.T) {
 	term, path := s.operator(), filepath.Join(t.TempDir(), "old.db")
 	term.Prints("", "tenant create new")
 	term.Prints("", "shell new", "CREATE TABLE invoices(net REAL, vat AS (round(net * 0.19, 2)) STORED)")
+	term.Prints("", "shell new", "CREATE TABLE earlier(net, vat AS (round(net * 0.19, 2)) STORED); INSERT INTO earlier VALUES (14.5)")
+	term.Prints("", "shell new", "CREATE TABLE typed(a, b TEXT AS (a / 7.0) STORED, c INTEGER AS (a || '') STORED, d REAL AS (a) STORED); INSERT INTO typed VALUES (1), (NULL), ('x')")
 	term.Prints("", "tenant export new", path)
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	s.must(err)
@@ -93,6 +95,8 @@ func TestADumpKeepsItsTenantsRounding(t *testing.T) {
 	term.Prints("", "tenant import old", path)
 	const amounts, want = "SELECT vat, (1 / 7.0) || '' FROM invoices", `^2\.76\|0\.142857142857143\n$`
 	term.Prints(want, "shell old", "INSERT INTO invoices VALUES (14.5); "+amounts)
+	term.Fails(`"earlier": loading would change .*"vat" in 1 rows`, "shell old .dump")
+	term.Prints("", "shell old", "DROP TABLE earlier; UPDATE typed SET a = a")
 	dump := term.Prints("", "shell old .dump")
 	term.With("\ufeff"+strings.ReplaceAll(dump, "\n", "\r\n")).Prints("", "tenant import copy -")
 	term.Prints(want, "shell copy", amounts)

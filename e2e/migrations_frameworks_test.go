@@ -1,7 +1,10 @@
 package e2e
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"regexp"
+	"strings"
 	"testing"
 
 	"paddock/internal/deploy/devcluster"
@@ -35,5 +38,36 @@ func TestAMigrationIsRecordedForTheFrameworkThatCouldRunItAgain(t *testing.T) {
 		cli.With("UPDATE t SET x = x + 1; "+f.record).Fails(complaint, "migrate add - --name 3_more"+in)
 		cli.With("-- paddock: not for "+f.table+"\r\nUPDATE t SET x = x + 1").Prints("", "migrate amend 3_more -"+in)
 		s.sql(token, readCents).gives("701")
+	}
+}
+
+func TestAToolRunsNoMigrationAgainThatPaddockHasApplied(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	cli := s.terminal()
+	const first, second = "CREATE TABLE t AS SELECT 7 x", rightCents
+	hash := func(sql string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(sql))) }
+	for group, tool := range map[string]struct {
+		schema string
+		run    []string // the second file, as the tool would
+	}{
+		"drizzle": {
+			"CREATE TABLE __drizzle_migrations AS SELECT '" + hash(first) + "' hash",
+			[]string{second, `INSERT INTO "__drizzle_migrations" ("hash") VALUES('` + hash(second) + `')`},
+		},
+		"golang": {
+			"CREATE TABLE schema_migrations AS SELECT 1 version, 0 dirty",
+			[]string{"DELETE FROM main.schema_migrations", "INSERT INTO schema_migrations VALUES (2, 1)", second},
+		},
+	} {
+		in := " --group " + group
+		cli.Prints("", "group create "+group)
+		token := s.create(group, `{"group": "`+group+`"}`)
+		s.sql(token, first, tool.schema).gives("")
+		cli.With(first).Prints("", "migrate add - --name 1_table.up --has 1_table.up"+in)
+		cli.With(second).Prints("", "migrate add - --name 2_cents.up"+in)
+		script := "BEGIN;\n" + strings.Join(tool.run, ";\n") + ";\nCOMMIT;"
+		cli.With(script).Fails("has the migration 2_cents.up, which .* lacks", "shell "+group+" --token "+token)
+		s.sql(token, readCents).gives("700")
 	}
 }

@@ -12,6 +12,8 @@ Severity: loss
 
 **Fix.** From level 5, a migration fails on a tenant that has the table of Django, Alembic, Active Record or Laravel, unless it changes that table's set of rows, or declares that it is none of the framework's. That also stops the reverse, in which the framework came first. It costs each tenant one more look at its schema for each migration. If no such tenant is open, `add` succeeds, and they are stuck when they wake, as with any migration that fails. `dry-run` shows it beforehand.
 
-Paddock can't write the row itself, since a file's name doesn't say which application's migration it is. Recognising Django's output by its comments would have been a guess, and Active Record's and Laravel's have none. [Tools whose own files Paddock runs](tool-runs-paddocks-migration-again.md) aren't covered.
+Paddock can't write the row itself, since a file's name doesn't say which application's migration it is. Recognising Django's output by its comments would have been a guess, and Active Record's and Laravel's have none.
 
-**Test.** `TestAMigrationIsRecordedForTheFrameworkThatCouldRunItAgain` in `e2e`.
+A tool whose own files Paddock runs, such as Drizzle or goose, had the same bug. Its files can't be expected to write its table. But Paddock can read that table, so it refuses a client's write there once the table lacks a migration that the tenant has. These tools write it before a migration, or in the same transaction. Three cases remain: a tool that is given the admin token, a file that it runs with no transaction and records afterwards, and a table that has none of the migrations, whose tool starts from the first.
+
+**Test.** `TestAMigrationIsRecordedForTheFrameworkThatCouldRunItAgain` and `TestAToolRunsNoMigrationAgainThatPaddockHasApplied` in `e2e`.

@@ -39,7 +39,7 @@ func TestACutInADumpOfD1IsNoticedWhereItCanBe(t *testing.T) {
 		if _, err := splitAll(script); errors.Is(err, errCutD1) != (n == 4 || n == 5) {
 			t.Errorf("after %d lines: %v", n, err)
 		}
-		if _, err := splitAll(strings.Replace(script, "AUTOINCREMENT", "DEFAULT 'autoincrement'", 1)); err != nil {
+		if _, err := splitAll(strings.Replace(script, "AUTOINCREMENT", "DEFAULT 'autoincrement'", 1) + DumpEnd); err != nil {
 			t.Errorf("with no counter, after %d lines: %v", n, err)
 		}
 	}

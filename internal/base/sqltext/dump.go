@@ -59,3 +59,24 @@ func DeclaredDialect(sql []byte) (dialect string, declares bool) {
 	}
 	return Unquote(string(t.next())), true
 }
+
+// Generators returns the expressions of a CREATE TABLE's generated columns, in their brackets, by the columns' positions.
+func Generators(definition []byte) map[int]string {
+	t, found := tokens{definition}, map[int]string{}
+	var last, from []byte
+	for depth, column, word := 0, 0, t.next(); word != nil; last, word = word, t.next() {
+		switch {
+		case is(word, "("):
+			if depth++; depth == 2 && is(last, "as") {
+				from = t.rest
+			}
+		case is(word, ")"):
+			if depth--; depth == 1 && from != nil {
+				found[column], from = "("+string(from[:len(from)-len(t.rest)]), nil
+			}
+		case is(word, ",") && depth == 1:
+			column++
+		}
+	}
+	return found
+}

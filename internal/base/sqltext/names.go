@@ -1,6 +1,9 @@
 package sqltext
 
-import "strings"
+import (
+	"bytes"
+	"strings"
+)
 
 // QuoteName returns a name as a quoted identifier.
 func QuoteName(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
@@ -18,3 +21,23 @@ func Fold(name string) string {
 	}
 	return string(folded)
 }
+
+// IntoOrFrom returns the token that names the table of a statement that starts with INSERT, REPLACE or DELETE, or else nil.
+func IntoOrFrom(sql []byte) []byte {
+	t, verb := opening(sql)
+	if !is(verb, "insert") && !is(verb, "replace") && !is(verb, "delete") {
+		return nil
+	}
+	if is(t.next(), "or") { // and else it was INTO or FROM
+		t.next()
+		t.next()
+	}
+	name := t.next()
+	if is(t.next(), ".") {
+		return t.next()
+	}
+	return name
+}
+
+// IsName says whether a token, with or without quotes, is a name that is in lower case and needs none.
+func IsName(token []byte, name string) bool { return is(bytes.Trim(token, "\"'`[]"), name) }

@@ -79,7 +79,7 @@ func (s *Shell) dumpObjects(ctx context.Context, objects []client.Row, only stri
 		}
 		fmt.Fprintln(s.out, withSemicolon(sql))
 		if kind == "table" {
-			if err := s.dumpTable(ctx, name, withoutRowID); err != nil {
+			if err := s.dumpTable(ctx, name, sql, withoutRowID); err != nil {
 				return fmt.Errorf("the table %.40q: %w", name, err)
 			}
 		}
@@ -102,7 +102,7 @@ func withSemicolon(sql string) string {
 }
 
 // dumpTable keeps rowids that are no column, since a full-text index may refer to those.
-func (s *Shell) dumpTable(ctx context.Context, table string, withoutRowID bool) error {
+func (s *Shell) dumpTable(ctx context.Context, table, definition string, withoutRowID bool) error {
 	columns, err := s.session.Query(ctx, `SELECT name, hidden, pk AND NOT EXISTS (SELECT 1 FROM pragma_index_list(?1, 'main') WHERE origin = 'pk')
 		FROM pragma_table_xinfo(?1, 'main')`, table)
 	if err != nil {
@@ -110,7 +110,8 @@ func (s *Shell) dumpTable(ctx context.Context, table string, withoutRowID bool) 
 	}
 	var stored []string
 	rowIDs := []string{"rowid", "_rowid_", "oid"}
-	for _, column := range columns.Rows {
+	expressions := sqltext.Generators([]byte(definition))
+	for i, column := range columns.Rows {
 		var name string
 		var generated int
 		var isRowID bool
@@ -118,8 +119,13 @@ func (s *Shell) dumpTable(ctx context.Context, table string, withoutRowID bool) 
 			return err
 		}
 		rowIDs = slices.DeleteFunc(rowIDs, func(alias string) bool { return withoutRowID || isRowID || strings.EqualFold(alias, name) })
+		const andStored = 3
 		if generated == 0 {
 			stored = append(stored, sqltext.QuoteName(name))
+		} else if generated == andStored {
+			if err := s.checkGenerated(ctx, table, name, expressions[i]); err != nil {
+				return err
+			}
 		}
 	}
 	target := sqltext.QuoteName(table)
@@ -129,6 +135,19 @@ func (s *Shell) dumpTable(ctx context.Context, table string, withoutRowID bool) 
 		target += "(" + list + ")"
 	}
 	return s.dumpRows(ctx, target, query)
+}
+
+// checkGenerated refuses a stored column that a load would compute otherwise, as when another SQLite wrote its rows. No INSERT can give it a value.
+func (s *Shell) checkGenerated(ctx context.Context, table, column, expression string) error {
+	var differing int64
+	err := s.session.QueryRow(ctx, fmt.Sprintf("SELECT count(*) FROM main.%s NOT INDEXED WHERE %s COLLATE BINARY IS NOT +%s",
+		sqltext.QuoteName(table), sqltext.QuoteName(column), expression)).Scan(&differing)
+	if err != nil {
+		return fmt.Errorf("can't tell whether loading would change its generated column %.40q, so use `paddock tenant export`: %w", column, err)
+	} else if differing > 0 {
+		return fmt.Errorf("loading would change its generated column %.40q in %d rows, which were rounded or computed otherwise: use `paddock tenant export`", column, differing)
+	}
+	return nil
 }
 
 // dumpCounters replaces those of AUTOINCREMENT, which the rows have raised only as far as their own keys.

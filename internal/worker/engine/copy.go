@@ -1,22 +1,14 @@
 package engine
 
 import (
-	"context"
 	"fmt"
 
-	"paddock/internal/base/lease"
 	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/sqlite"
 )
 
 // A client writes a dump with plain SQL. This file answers the PRAGMAs with which it learns what no table has: see [sqltext.DialectPragma].
-
-// A Lister knows which migrations a tenant's content has.
-type Lister interface {
-	// DumpList answers [sqltext.ListPragma] for the content at a txid, which query reads. It may block.
-	DumpList(ctx context.Context, txid lease.TXID, query func(sql string) ([][]any, error)) ([]string, error)
-}
 
 // answerDump says whether the PRAGMA is one of those. None has any effect.
 func (x *executor) answerDump(sql []byte, rows sqlite.Rows) (answered bool, err error) {
@@ -35,11 +27,7 @@ func (x *executor) answerDump(sql []byte, rows sqlite.Rows) (answered bool, err 
 		return true, giveTexts(rows, name, []string{own})
 	}
 	x.req.Stalled()
-	statements, err := x.req.Lister.DumpList(x.ctx, x.pagesAt, func(sql string) ([][]any, error) {
-		var found sqlite.Table
-		_, err := x.conn.Execute(&sqlcall.Step{SQL: sqlcall.SQL{Text: []byte(sql), HasText: true}}, &found)
-		return found, err
-	})
+	statements, err := x.req.Lister.DumpList(x.ctx, x.pagesAt, x.lookUp)
 	if err != nil {
 		return true, err
 	}

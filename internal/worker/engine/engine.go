@@ -71,7 +71,7 @@ type Request struct {
 	Client     call.Client  // may be nil
 	Clients    stock.Policy // may be nil
 	Log        Log
-	Lister     Lister  // without one, a dump says nothing of its migrations
+	Lister     Lister  // may be nil
 	Horizon    Horizon // without one, every read sees the latest version
 
 	// Rights and Subject are its token's. A stream serves only tokens that have the same as the one that opened it.

@@ -61,6 +61,8 @@ func (x *executor) statement(step *sqlcall.Step, rows sqlite.Rows) (effect sqlca
 	x.tracker.beginStatement(step.SQL.Text)
 	if err = x.prepareFor(kind); err == nil && kind == sqltext.Pragma {
 		err = x.policy.judgePragma(step.SQL.Text)
+	} else if err == nil {
+		err = x.judgeTool(kind, step.SQL.Text)
 	}
 	if err == nil {
 		effect, err = x.execute(kind, step, rows)

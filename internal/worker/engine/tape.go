@@ -133,7 +133,7 @@ func (t *tape) lent() bool { return t != nil && t.role != offering }
 func repeatable(s *txn.Statement) bool {
 	switch s.Kind {
 	case sqltext.Query, sqltext.Insert, sqltext.Modify:
-		return !mentionsPragma(s.SQL)
+		return !mentionsPragma(s.SQL) && !writesToolsList(s.SQL) // which only the writer can judge
 	case sqltext.Begin, sqltext.BeginWrite, sqltext.Savepoint, sqltext.Release, sqltext.RollbackTo:
 		return true
 	}

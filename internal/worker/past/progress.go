@@ -36,3 +36,6 @@ func (l *lister) DumpList(ctx context.Context, _ lease.TXID, query func(string) 
 	}
 	return plan.DumpList(query, at)
 }
+
+// JudgeTool has nothing to judge, since the past is read-only.
+func (*lister) JudgeTool(func(string) ([][]any, error)) error { return nil }

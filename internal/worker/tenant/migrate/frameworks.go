@@ -21,10 +21,13 @@ type framework struct {
 	example     string // of what records a migration
 }
 
+// activeRecords tells its schema_migrations from that of dbmate or golang-migrate.
+const activeRecords = "ar_internal_metadata"
+
 var frameworks = []framework{
 	{name: "Django", table: "django_migrations", key: `app || ' ' || name`, example: "INSERT INTO django_migrations(app, name, applied) VALUES ('APP', 'NAME', datetime())"},
 	{name: "Alembic", table: "alembic_version", key: `version_num`, example: "UPDATE alembic_version SET version_num = 'NEW' WHERE version_num = 'OLD'"},
-	{name: "Active Record", table: "schema_migrations", key: `version`, witness: "ar_internal_metadata", example: "INSERT INTO schema_migrations VALUES ('VERSION')"},
+	{name: "Active Record", table: "schema_migrations", key: `version`, witness: activeRecords, example: "INSERT INTO schema_migrations VALUES ('VERSION')"},
 	{name: "Laravel", table: "migrations", key: `iif(batch, migration, migration)`, example: "INSERT INTO migrations(migration, batch) SELECT 'NAME', max(batch) + 1 FROM migrations"},
 }
 

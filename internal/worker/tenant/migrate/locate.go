@@ -29,6 +29,8 @@ type evidence struct {
 
 	hasTool bool // it has another tool's table of migrations
 	tool    migrationfile.Reading
+	// minded means that this is a framework's table, to which steps add rows, and that the next step checks it: see [RunMindful].
+	minded bool
 }
 
 func (p *Plan) readEvidence(q Query, s Standing) (e evidence, err error) {
@@ -41,6 +43,7 @@ func (p *Plan) readEvidence(q Query, s Standing) (e evidence, err error) {
 	if err != nil {
 		return e, during("reading "+listTable+", or another tool's list", err)
 	}
+	e.minded = s.Level < len(p.Steps) && p.Steps[s.Level].Mindful && e.tables[activeRecords]
 	e.none = len(e.tables) == 0 || e.listed[p.beforeRow()]
 	e.altered, e.foreign = s.altered(e.listed), foreign(e.listed, p.Group)
 	rest := maps.Clone(e.listed)
@@ -163,7 +166,7 @@ func (e evidence) doubt(at Progress, counted int, next string) string {
 	switch {
 	case e.wentOn(at) && e.tool.Begun > at.Level:
 		return e.tool.Table + " has changed since the last --has, and" + toolApplied + next + ", or part of it"
-	case e.wentOn(at) && e.tool.Strays != 0:
+	case e.wentOn(at) && e.tool.Strays != 0 && !e.minded:
 		return e.tool.Table + " has changed since the last --has, and has a row that is none of the migrations, so its tool may have applied " + next
 	case at.Level < at.cleared:
 	case e.foreign != "":
@@ -180,7 +183,7 @@ func (e evidence) doubt(at Progress, counted int, next string) string {
 		return listTable + " has later migrations, and lacks " + next
 	case e.tool.Begun > at.Level:
 		return e.tool.Table + toolApplied + next + ", or part of it"
-	case at.versionTags.toolPin() != 0 && e.tool.Strays != 0 && !at.versionTags.has(toolPinOf(e.tool.Strays)):
+	case at.versionTags.toolPin() != 0 && e.tool.Strays != 0 && !e.minded && !at.versionTags.has(toolPinOf(e.tool.Strays)):
 		return e.tool.Table + " has a row that is none of the migrations, and that nobody has spoken for, so its tool may have applied " + next + " as it was before an edit"
 	case at.basis == byTools && e.tool.Count < at.Level && e.tool.Doubt != "":
 		return e.tool.Doubt

@@ -1,0 +1,25 @@
+package sqltext
+
+import (
+	"maps"
+	"testing"
+)
+
+func TestGeneratorsAreFoundByTheirColumns(t *testing.T) {
+	got := Generators([]byte(`CREATE TABLE "t("(a DECIMAL(9, 2) CHECK (CAST(a AS TEXT) <> ','), "as" AS (round(a, 2) -- )
+		) STORED, c, d TEXT GENERATED ALWAYS as/**/(')'), UNIQUE (a, c))`))
+	if want := map[int]string{1: "(round(a, 2) -- )\n\t\t)", 3: "(')')"}; !maps.Equal(got, want) {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestTheTableOfAnInsertOrADeleteIsFound(t *testing.T) {
+	for sql, want := range map[string]bool{
+		`INSERT INTO t VALUES (1)`: true, `;insert or ignore into main."T"(a) VALUES (1)`: true, "REPLACE INTO [t] SELECT 1": true, "DELETE FROM t": true,
+		"INSERT INTO u SELECT * FROM t": false, "SELECT * FROM t": false, "INSERT INTO t.u VALUES (1)": false, "INSERT OR": false, "": false,
+	} {
+		if IsName(IntoOrFrom([]byte(sql)), "t") != want {
+			t.Errorf("%s: want %t", sql, want)
+		}
+	}
+}
