@@ -93,7 +93,10 @@ func (n *Node) levelOf(r *Record) level.Stamp {
 
 // AwaitLevel comes before a worker's [Node.OpenRecord], and fails if the cluster is below this release's levels. After an
 // [OfflineUpgrade] it raises the record, so that nothing is served or backed up while that still has the earlier level.
-func (n *Node) AwaitLevel(ctx context.Context, s storage.Storage) error {
+//
+// losses, unless it is nil, asks what the first group of stores has accepted. Releases up to 0.5.0 kept no note of that,
+// and a loss that may be years old must not pass for a new one afterwards.
+func (n *Node) AwaitLevel(ctx context.Context, s storage.Storage, losses func(context.Context) (StoreLosses, error)) error {
 	tracker := n.config.Level
 	fits := func(r *Record) bool { return cmp.Or(n.levelOf(r).Level, tracker.Known()) >= tracker.Oldest }
 	if cached := new(Record); n.cache("record").Read(cached) == nil && fits(cached) {
@@ -114,7 +117,13 @@ func (n *Node) AwaitLevel(ctx context.Context, s storage.Storage) error {
 			if err := storage.BarEarlyReleases(ctx, s); err != nil { // first, since nobody comes here once the record is raised
 				return err
 			}
-			return raiseRecord(ctx, s, tracker.Stamp(), tracker.Oldest)
+			var earlier StoreLosses
+			if losses != nil {
+				if earlier, err = losses(ctx); err != nil {
+					return err
+				}
+			}
+			return raiseRecord(ctx, s, tracker.Stamp(), tracker.Oldest, earlier)
 		case n.levelOf(record).Level != 0:
 			refusal = tracker.Check(n.levelOf(record))
 			return nil
@@ -132,11 +141,14 @@ func (n *Node) AwaitLevel(ctx context.Context, s storage.Storage) error {
 }
 
 // raiseRecord gives the record a level, unless it has at least that of enough.
-func raiseRecord(ctx context.Context, s storage.Storage, to level.Stamp, enough level.Level) error {
+func raiseRecord(ctx context.Context, s storage.Storage, to level.Stamp, enough level.Level, earlier StoreLosses) error {
 	_, err := storage.Update(ctx, s, storage.RecordName, func(n lease.Number, head lease.Head) (lease.Head, error) {
 		record, err := readRecord(head)
 		if record.Version = uint64(n); record.Level.Level < enough {
-			record.Level = to
+			if record.Level = to; !record.StoreLosses.Covers(earlier) {
+				record.StoreLosses.ByGroup = earlier.ByGroup // another group's is noted again when it is next asked
+				record.NoteLoss()
+			}
 		}
 		head.Settings = encode(record)
 		return head, err

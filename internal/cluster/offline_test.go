@@ -169,12 +169,12 @@ func TestOnlyARaisedWorkerRaisesTheRecord(t *testing.T) {
 	}
 	for at := range level.Fourth {
 		s, c := memory.New(), config("a", t.TempDir())
-		must(t, raiseRecord(t.Context(), s, at.Stamp(), level.First))
+		must(t, raiseRecord(t.Context(), s, at.Stamp(), level.First, StoreLosses{}))
 		c.Cluster.Adopted = at == 0
 		await := func() error {
 			n, err := Join(c)
 			must(t, err)
-			return errors.Join(n.AwaitLevel(t.Context(), s), n.Close())
+			return errors.Join(n.AwaitLevel(t.Context(), s, nil), n.Close())
 		}
 		if says(t, await(), "paddock upgrade offline"); stored(s) != at {
 			t.Errorf("a worker on an empty directory took the record from level %d to %d", at, stored(s))
@@ -192,13 +192,13 @@ func TestARaisedClustersStorageIsUnreadableToReleasesBeforeLevels(t *testing.T) 
 	const theirNewestHead = 2
 	s, c := memory.New(), config("a", earlierDir(t, 0))
 	c.Cluster.Adopted = true
-	must(t, raiseRecord(t.Context(), s, level.Stamp{}, level.First))
+	must(t, raiseRecord(t.Context(), s, level.Stamp{}, level.First, StoreLosses{}))
 	must(t, storage.Inherit(t.Context(), s, c.Cluster))
 	_, err := raiseOffline(t.Context(), c, false, c.Dir)
 	must(t, err)
 	n, err := Join(c)
 	must(t, err)
-	must(t, errors.Join(n.AwaitLevel(t.Context(), s), n.Close()))
+	must(t, errors.Join(n.AwaitLevel(t.Context(), s, nil), n.Close()))
 	state, err := s.Read(t.Context(), storage.IdentityName)
 	must(t, err)
 	if format := state.Head.Append(nil)[0]; format <= theirNewestHead {
@@ -215,11 +215,11 @@ func TestAWorkerWaitsForTheLevelOfANewCluster(t *testing.T) {
 	s, n := memory.New(), join(t, "a", t.TempDir())
 	soon, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
-	if err := n.AwaitLevel(soon, s); !errors.Is(err, context.DeadlineExceeded) {
+	if err := n.AwaitLevel(soon, s, nil); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("got %v", err)
 	}
 	must(t, Found(t.Context(), s))
-	must(t, n.AwaitLevel(t.Context(), s))
+	must(t, n.AwaitLevel(t.Context(), s, nil))
 }
 
 func TestWithNoCoordinatorsUpgradedWorkersFindEachOther(t *testing.T) {

@@ -137,7 +137,7 @@ type RetiredGroup struct {
 
 // Found gives a new cluster's record the newest level. It leaves a level that is there already.
 func Found(ctx context.Context, s storage.Storage) error {
-	return raiseRecord(ctx, s, level.Own.Newest.Stamp(), level.First)
+	return raiseRecord(ctx, s, level.Own.Newest.Stamp(), level.First, StoreLosses{})
 }
 
 // HasRun says whether any worker has enrolled in the storage.

@@ -51,16 +51,22 @@ func (e *eras) checkRecord(ctx context.Context) error {
 	if err := e.check.Ensure(ctx); err != nil {
 		return err
 	}
-	if e.stores != nil {
-		losses, err := e.stores.Losses(ctx, storage.RecordName, false) // its slot never moves
-		if err == nil {
-			err = e.note(ctx, cluster.StoreLosses{ByGroup: losses})
-		}
-		if err != nil {
-			return fmt.Errorf("ask the stores for their losses: %w", err)
-		}
+	losses, err := e.lossesOfRecord(ctx)
+	if err == nil {
+		err = e.note(ctx, losses)
+	}
+	if err != nil {
+		return fmt.Errorf("ask the stores for their losses: %w", err)
 	}
 	return e.records.CatchUp(ctx, time.Time{})
+}
+
+// lossesOfRecord asks the group that has the cluster record, whose slot never moves.
+func (w *worker) lossesOfRecord(ctx context.Context) (losses cluster.StoreLosses, err error) {
+	if w.stores != nil {
+		losses.ByGroup, err = w.stores.Losses(ctx, storage.RecordName, false)
+	}
+	return losses, err
 }
 
 // noteLossesOfStores asks every group once slots have moved, since the tenant may have come from any.

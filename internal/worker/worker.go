@@ -173,7 +173,7 @@ func (w *worker) join(ctx context.Context) (err error) {
 		Uploader: shared, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})
 	w.ledger = notices.NewLedger(int(w.budget.heap / heapPerNotice))
-	if err := w.node.AwaitLevel(ctx, w.isolation.Storage()); err != nil {
+	if err := w.node.AwaitLevel(ctx, w.isolation.Storage(), w.lossesOfRecord); err != nil {
 		return err
 	}
 	if w.records, err = w.node.OpenRecord(ctx, w.isolation.Storage()); err != nil {
