@@ -62,7 +62,9 @@ const (
 
 // Content types.
 const (
-	ContentJSON   = "application/json"
+	ContentJSON = "application/json"
+	// ContentKeyed is that of a request with a [HeaderKey]. A gateway that drops unknown headers keeps this one, so the loss shows.
+	ContentKeyed  = ContentJSON + "; paddock=keyed"
 	ContentSQLite = "application/vnd.sqlite3"
 )
 

@@ -67,6 +67,8 @@ func (s *Session) send(ctx context.Context, start opening, requests ...[]byte) (
 			s.ended = errSessionBroken
 		case Code(err) == api.BadRequest && s.baton != "": // the rest of the request is of our own making
 			s.ended = fmt.Errorf("the session can't go on, so start a new one: %w", err)
+		case !s.autocommits() && !bytes.Equal(requests[0], commitRequest): // or the rest would commit without this
+			s.ended = fmt.Errorf("the transaction can't go on, since one of its statements couldn't be sent: %w", err)
 		}
 		return nil, 0, err
 	}

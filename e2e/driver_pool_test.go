@@ -1,12 +1,14 @@
 package e2e
 
 import (
+	"context"
 	"database/sql"
 	"errors"
 	"net/http"
 	"strings"
 	"testing"
 
+	"paddock/api"
 	"paddock/client"
 	"paddock/internal/deploy/devcluster"
 )
@@ -104,4 +106,29 @@ func TestATransactionOfTheGoClientLeavesNoPragmaBehindAndDropsNoKey(t *testing.T
 		s.must(tx.Commit(keyed))
 	}
 	s.sql(token, "SELECT group_concat(n) FROM t").gives("1")
+}
+
+func TestNothingCommitsWithoutAKeyOrAStatementThatWasLostOnTheWay(t *testing.T) {
+	t.Parallel()
+	s := startQuerySite(t, devcluster.Config{Coordinators: 1})
+	token := s.create("acme", "")
+	s.sql(token, "CREATE TABLE t(n)").gives("")
+	for _, front := range []string{s.url(), s.startProxy().URL} {
+		s.sendTo(front, token, "POST /v2/pipeline", statements(nil, "INSERT INTO t VALUES (1)"), "Content-Type", api.ContentKeyed).refused(api.BadRequest).has(api.HeaderKey)
+	}
+
+	tx, err := s.clientOf(s.URLs()...).Tenant("acme").WithToken(token).Begin(t.Context())
+	s.must(err)
+	_, err = tx.Exec(t.Context(), "INSERT INTO t VALUES (-500)")
+	s.must(err)
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err = tx.Exec(ended, "INSERT INTO t VALUES (500)"); err == nil || errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Fatalf("a statement that was never sent got %v", err)
+	}
+	if err := tx.Commit(t.Context()); err == nil {
+		t.Error("the rest was committed")
+	}
+	s.must(tx.Rollback(t.Context()))
+	s.sql(token, "SELECT count(*) FROM t").gives("0")
 }

@@ -37,7 +37,7 @@ func (b *benchFlags) app() *cobra.Command {
 		Example: `  paddock bench app --cores 8
   paddock bench app --cores 8 --zones 1ms mix@800
   paddock bench app --cores 8 --binary ./paddock-0.3.0 point posting node:orm
-  paddock bench app --workers 6 --binary ./paddock-0.5.0 --upgrade-to ./paddock-0.6.0 mix@300
+  paddock bench app --workers 6 --binary ./paddock-0.6.0 --upgrade-to ./paddock-0.7.0 mix@300
   paddock bench app --cluster .paddock --tenants 100`,
 		RunE: func(cmd *cobra.Command, loads []string) error {
 			if err := completePlan(&plan, loads); err != nil {

@@ -98,7 +98,7 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
     const cluster = clusterOf(own);
     const workers = clusters.get(cluster) ?? new Workers(own, others, transport);
     remember(clusters, cluster, workers);
-    const tenant = name?.split("@")[0] ?? headers.authorization ?? "";
+    const tenant = name?.split(/@|%40/)[0] ?? headers.authorization ?? "";
     const timed = { ...headers, ...clockHeader() };
     const part = "paddock-clock" in timed ? partOf(body) : undefined;
     if (part === "begins") timed["paddock-borrow"] = "1";
@@ -135,6 +135,7 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
   async function deliver(request: Request, url: URL, body: Body, headers = fieldsOf(request)): Promise<Response> {
     const ownKey = !headers[keyHeader]; // Paddock takes an empty one for none
     if (ownKey) mintKey(headers);
+    headers["content-type"] = "application/json; paddock=keyed"; // by which Paddock notices if a gateway drops the key
     // A transaction's URL then stays with the application's own, whichever worker answers.
     headers[publicUrlHeader] ??= request.url;
     if (options.patienceMs !== undefined) headers[patienceHeader] ??= String(Math.ceil(options.patienceMs));
@@ -196,9 +197,10 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
     const url = new URL(request.url);
     const [sqlPath, name] = hranaPath.exec(url.pathname) ?? [];
     if (request.method !== "POST" || !sqlPath) return send(request);
+    if (url.search) return refusal(400, "BAD_REQUEST", "a URL for SQL takes no parameters. To query the past, name the moment in the path, as in /db/acme@txid-1041/");
     const given = new Uint8Array(await request.arrayBuffer());
     const body = options.concurrentWhenContended ? declareRetries(given) : given;
-    const byNameOnly = name && !name.includes("@") && adminToken.test(request.headers.get("Authorization") ?? "");
+    const byNameOnly = name && !/@|%40/.test(name) && adminToken.test(request.headers.get("Authorization") ?? "");
     return byNameOnly ? deliverToOneTenant(request, name, body) : deliver(request, url, body);
   };
 }

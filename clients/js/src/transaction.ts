@@ -20,7 +20,8 @@ export function transaction<Tx, T>(db: PrismaOrm<Tx>, work: (tx: Tx) => Promise<
 export function transaction<Tx, T>(db: Orm<Tx>, work: (tx: Tx) => Promise<T>, options?: TransactionOptions): Promise<T>;
 /* eslint-enable */
 export async function transaction<Tx, T>(db: Database<Tx>, work: (tx: Tx) => Promise<T>, options: TransactionOptions = {}): Promise<T> {
-  const deadline = performance.now() + (options.giveUpAfterMs ?? 30_000);
+  const nested = "rollback" in db; // in a transaction of Drizzle's, which only its own caller can start again
+  const deadline = nested ? 0 : performance.now() + (options.giveUpAfterMs ?? 30_000);
   for (let pauseMs = 2; ; pauseMs = Math.min(2 * pauseMs, 500)) {
     const run = { committing: false, left: false };
     const see = (...statements: unknown[]) => {

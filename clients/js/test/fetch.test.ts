@@ -229,6 +229,23 @@ test("with the admin token, never answers a request with the answer to its quest
   assert.equal(sends.length, 1);
 });
 
+test("declares its key, refuses a URL's parameters, and asks the past for no lease", async () => {
+  const sends: Request[] = [];
+  const send = retryingFetch({
+    fetch: (input, init) => {
+      sends.push(new Request(input, init));
+      return Promise.resolve(new Response("answer"));
+    },
+  });
+  const init = { method: "POST", body: "{}", headers: { Authorization: "Bearer paddock-admin-0-x" } };
+  assert.equal((await send("http://a/db/acme/v2/pipeline?at_txid=2", init)).status, 400);
+  assert.equal((await send("http://a/db/acme%402026-12/v2/pipeline", init)).status, 200);
+  assert.deepEqual(
+    sends.filter(({ method }) => method === "POST").map(({ url, headers }) => [url, headers.get("content-type")]),
+    [["http://a/db/acme%402026-12/v2/pipeline", "application/json; paddock=keyed"]],
+  );
+});
+
 test("takes no gateway's answer for 'not applied'", async () => {
   const gateways = [
     () => Response.json({ code: "UNAVAILABLE", message: "no" }, { status: 503 }),

@@ -139,3 +139,16 @@ test("transaction never starts again after a COMMIT of the work's own", async ()
   await script(`SAVEPOINT a; ROLLBACK TO a; ${add} WHERE '; COMMIT' NOTNULL`);
   assert.deepEqual([runs, await count()], [2, 5]);
 });
+
+test("a nested call leaves a lost transaction to the outer one", async () => {
+  const { client } = await counting();
+  const runs = { outer: 0, inner: 0 };
+  await transaction(drizzle(client), async (tx) => {
+    runs.outer++;
+    await transaction(tx, () => {
+      if (++runs.inner === 1) throw new LibsqlError("the transaction was rolled back", "STREAM_EXPIRED");
+      return Promise.resolve();
+    });
+  });
+  assert.deepEqual(runs, { outer: 2, inner: 2 });
+});

@@ -24,7 +24,7 @@ type plainHead struct {
 	mux.Request[[]byte]
 	host, length, publicURL []byte
 	id, parent, connection  []byte
-	clock                   []byte
+	clock, contentType      []byte
 	version3                bool
 
 	gateway bool // has added a header
@@ -42,6 +42,9 @@ func readPlain(in []byte) (_ mux.Request[[]byte], size int, wantsProgress bool) 
 	length, err := strconv.ParseUint(string(h.length), 10, 16)
 	token, bearer := bytes.CutPrefix(h.Token, []byte("Bearer "))
 	if !ok || err != nil || length > maxPlainBody || !bearer || len(h.host) == 0 || token[0] == ' ' || h.version3 && string(h.publicURL) != api.NoPublicURL {
+		return h.Request, 0, false
+	}
+	if lostKey(h.contentType, h.Key) {
 		return h.Request, 0, false
 	}
 	bodyAt := len(head) - len(rest) + len("\r\n")
@@ -120,6 +123,8 @@ func (h *plainHead) note(name, value []byte) (ok bool) {
 		field = &h.Token
 	case "idempotency-key":
 		field = &h.Key
+	case "content-type":
+		field = &h.contentType
 	case "paddock-user":
 		field = &h.User
 	case "paddock-stamp":

@@ -136,6 +136,14 @@ func Tag(x *fasthttp.RequestCtx) trace.Tag {
 	return tag
 }
 
+var errLostKey = api.Errorf(api.BadRequest, "a gateway has dropped the header %s, without which a resend could apply twice: "+
+	"have it pass on that header, and all that begin with Paddock-", api.HeaderKey)
+
+// lostKey says whether a request has declared an idempotency key, and has none.
+func lostKey(contentType, key []byte) bool {
+	return len(key) == 0 && bytes.HasSuffix(contentType, []byte(api.ContentKeyed[len(api.ContentJSON+"; "):]))
+}
+
 // BearerToken returns the request's token, if it has one.
 func BearerToken(x *fasthttp.RequestCtx) ([]byte, bool) {
 	scheme, token, _ := bytes.Cut(x.Request.Header.Peek("Authorization"), []byte(" "))

@@ -143,7 +143,10 @@ func (s *Server) handle(x *fasthttp.RequestCtx) {
 	switch body := newBody(x); {
 	case asksForWebSocket(x) && s.config.Start != nil:
 		err = s.serveWebSocket(x)
-	case !allowOrigin(x):
+	case allowOrigin(x):
+	case lostKey(x.Request.Header.ContentType(), x.Request.Header.Peek(api.HeaderKey)):
+		err = errLostKey
+	default:
 		err = s.handleAdapted(x, body)
 	}
 	if err != nil {

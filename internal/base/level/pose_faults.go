@@ -41,7 +41,7 @@ func Pose(b []byte) []byte {
 // Unpose takes off what [Pose] added.
 func Unpose(b []byte) []byte {
 	if Own.Holds(posed) && bytes.HasPrefix(b, []byte(posedMark)) {
-		Saw(posed)
+		Own.Learn(posed.Stamp())
 		return b[len(posedMark):]
 	}
 	return b

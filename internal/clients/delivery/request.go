@@ -160,6 +160,9 @@ func (r *Request) build(ctx context.Context, base string) (*http.Request, error)
 	}
 	if r.Key != "" {
 		req.Header.Set(api.HeaderKey, r.Key)
+		if req.Header.Get("Content-Type") == api.ContentJSON {
+			req.Header.Set("Content-Type", api.ContentKeyed)
+		}
 	}
 	if r.User != "" {
 		req.Header.Set(api.HeaderUser, r.User)

@@ -6,7 +6,7 @@ import (
 	"paddock/internal/base/level"
 )
 
-// AtOldest puts the process at its oldest level for the length of a test, which [level.Saw] can raise. The test can't be parallel.
+// AtOldest puts the process at its oldest level for the length of a test. The test can't be parallel.
 func AtOldest(t *testing.T) {
 	own := level.Own
 	level.Own = level.NewTracker(own.Range)
