@@ -43,6 +43,31 @@ type EncryptionLeft struct {
 // AnyPlain says whether storage has something of the group's in the clear.
 func (l EncryptionLeft) AnyPlain() bool { return l.Plain+l.History+l.Deleted > 0 }
 
+// An EarlierKey is a master key, or a version of one, that some tenant's key has left.
+type EarlierKey struct {
+	KMS string `json:"kms"`
+	// Version is set if only that is meant, and the URL stays in use. It is a version in Vault, with all before it, or a key behind an alias.
+	Version string `json:"version,omitempty"`
+	// Free says that neither the cluster nor the backup of its keys needs it, so that it may be destroyed.
+	Free bool `json:"free"`
+	// Left is what the last count found.
+	Left    KeysLeft `json:"left"`
+	Summary string   `json:"summary"`
+}
+
+// KeysLeft counts the tenants' keys that need a master key, those of deleted tenants too. Each list has the first few tenants.
+type KeysLeft struct {
+	Keys    int      `json:"keys,omitempty"`
+	Tenants []string `json:"tenants,omitempty"`
+	// Unreadable has those of which it can't be told.
+	Unreadable []string `json:"unreadable,omitempty"`
+	// Present says that its alias may still lead to it.
+	Present bool `json:"present,omitempty"`
+}
+
+// None says whether nothing was found.
+func (l KeysLeft) None() bool { return l.Keys == 0 && len(l.Unreadable) == 0 && !l.Present }
+
 // Encryption says how much of one tenant is encrypted. It is empty if nothing is.
 type Encryption string
 

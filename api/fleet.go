@@ -84,6 +84,8 @@ type Status struct {
 	// Encryption has the groups that are encrypted, and KeyBackups the copies of their keys.
 	Encryption []GroupEncryption `json:"encryption,omitempty"`
 	KeyBackups []KeyBackup       `json:"key_backups,omitempty"`
+	// EarlierKeys has the master keys that rotations have left, the latest last.
+	EarlierKeys []EarlierKey `json:"earlier_keys,omitempty"`
 }
 
 // A Problem is something that is wrong, or is being repaired.

@@ -52,7 +52,7 @@ func (conn *connection) tenantKey() *cobra.Command {
 		Short: "Wrap a tenant's key with a master key of its own",
 		Long: `Wrap a tenant's key with a master key of its own, or again with its group's if you name that. A tenant that
 isn't encrypted is converted first, while it serves. Its forks and the name's earlier tenants move with it,
-if they have the same master key.
+if they have the same master key. It takes a deleted tenant too. `+"`paddock status`"+` says when the earlier one is free.
 
 ` + masterKeyHelp,
 		Example: "  paddock tenant key set acme awskms:///arn:aws:kms:eu-west-1:111122223333:alias/books",
@@ -154,6 +154,9 @@ func (conn *connection) backupForgetKeys() *cobra.Command {
 	})
 }
 
+// freeKeysShown is how many of the latest earlier master keys the status names even if they are free. Its JSON has all.
+const freeKeysShown = 8
+
 func printEncryption(w io.Writer, status api.Status) {
 	for _, g := range status.Encryption {
 		fmt.Fprintln(w, g.Summary)
@@ -166,6 +169,11 @@ func printEncryption(w io.Writer, status api.Status) {
 		}
 		if b.Lost.Count > 0 {
 			fmt.Fprintln(w, b.LostSummary())
+		}
+	}
+	for i, e := range status.EarlierKeys {
+		if !e.Free || len(status.EarlierKeys)-i <= freeKeysShown {
+			fmt.Fprintln(w, e.Summary)
 		}
 	}
 }

@@ -103,7 +103,7 @@ func (src *source) hides(s *Snapshot, name string) bool {
 // checkWithout refuses to give up a name that the backup lacks, or a stretch that is sound.
 func (v *View) checkWithout(ctx context.Context, without []string) error {
 	for _, name := range without {
-		if _, _, isKey := keys.Split(name); isKey { // the workers give one up only if it is damaged
+		if _, _, isKey := keys.Split(name); isKey || name == allKeys { // the workers give one up only if it is damaged
 			continue
 		}
 		if lost := v.stretchesOf(name); len(lost) > 0 {

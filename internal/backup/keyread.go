@@ -1,11 +1,14 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"iter"
 	"net/url"
+	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -15,6 +18,7 @@ import (
 	"paddock/internal/storage"
 	"paddock/internal/worker/keys"
 	"paddock/internal/worker/keys/kms"
+	"paddock/internal/worker/restore"
 	"paddock/internal/worker/tenant/deleted"
 )
 
@@ -66,20 +70,21 @@ func (k *keyReader) Key(ctx context.Context, name string, id crypt.KeyID, _ []le
 	return key, err
 }
 
-// KeyNow returns the master key that the copy's tenant has as its own in a cluster, perhaps only since the backup.
-// It returns the copy's Key if the cluster knows of none, or may not say.
+// KeyNow returns the master key that the copy's tenant has in a cluster, perhaps only since the backup. It returns the copy's Key
+// if the cluster knows of none, or may not say, or if the copy is plain and only the tenant's group has one.
 func (c Copy) KeyNow(ctx context.Context, in *Cluster) (keys.Wrapping, error) {
+	now := keys.Record{Wrapping: c.Key}
 	for after := ""; ; {
 		page, err := in.keysOf(ctx, c.name, after)
 		if code := api.CodeOf(err); code == api.Forbidden || code == api.NotFound { // release 0.5.0 has no such call
 			return c.Key, nil
 		} else if err != nil || len(page.Names) == 0 {
-			return c.Key, err
+			return now.Wrapping, err
 		}
 		for _, stored := range page.Names {
 			r, err := parseKey(stored)
-			if after = stored.Name; err == nil && r.Live() && r.Tenant == c.id && r.Own {
-				return r.Wrapping, nil
+			if after = stored.Name; err == nil && r.Live() && r.Tenant == c.id && (r.Own || c.Key.KMS != "") && r.At.After(now.At) {
+				now = r
 			}
 		}
 	}
@@ -94,15 +99,36 @@ func (c *Cluster) keysOf(ctx context.Context, tenant, after string) (api.StoredL
 type viewedKeys struct {
 	place    keyPlace
 	shredded map[string]bool
+	// absent says that the place was found without its owner's mark, and hasn't been given up. It may lack any key.
+	absent  error
+	givenUp bool
 }
 
-func viewKeys(ctx context.Context, place Place, lent *api.BucketKeys) (v viewedKeys, err error) {
+func viewKeys(ctx context.Context, place Place, lent *api.BucketKeys, without []string) (v viewedKeys, err error) {
 	if v.place, err = keyFinder(place, lent)(ctx); errors.Is(err, errNoKeyPlace) {
 		return viewedKeys{}, nil
-	} else if err == nil {
-		v.shredded, err = v.place.shredded(ctx)
+	} else if err != nil {
+		return v, err
 	}
+	if v.givenUp = slices.Contains(without, allKeys); !v.givenUp {
+		if v.absent = v.checkMark(ctx); !errors.Is(v.absent, restore.ErrDamaged) && v.absent != nil {
+			return v, v.absent
+		}
+	}
+	v.shredded, err = v.place.shredded(ctx)
 	return v, err
+}
+
+// allKeys is the name by which an operator gives up a keys' place that is lost.
+const allKeys = storage.KeyPrefix + "all"
+
+// checkMark tells a place that has no keys from a folder on which nothing is mounted.
+func (v viewedKeys) checkMark(ctx context.Context) error {
+	_, err := v.place.Get(ctx, keyOwnerKey)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %s isn't the place of its keys: mount that, or name it with --keys. If it is lost, add --without %s", restore.ErrDamaged, v.place, allKeys)
+	}
+	return err
 }
 
 // Key implements [restore.Backup].
@@ -114,9 +140,7 @@ func (v *View) Key(ctx context.Context, name string) (_ lease.Head, ok bool, _ e
 	if errors.Is(err, fs.ErrNotExist) {
 		return lease.Head{}, false, nil
 	}
-	head := r.Head()
-	head.Seq = uint64(max(r.At.UnixMicro(), 1)) // two workers that read it before and after a rotation leave the later
-	return head, err == nil, forRestore(err)
+	return r.RestoredHead(), err == nil, forRestore(err)
 }
 
 // KeyNames implements [restore.Backup].
@@ -124,5 +148,18 @@ func (v *View) KeyNames(ctx context.Context, after string) iter.Seq2[string, err
 	if v.keys.place.Place == nil || after != "" && !storage.IsKey(after) {
 		return func(func(string, error) bool) {}
 	}
-	return v.keys.place.names(ctx, after, v.keys.shredded)
+	return func(yield func(string, error) bool) {
+		for name, err := range v.keys.place.names(ctx, after, v.keys.shredded) {
+			if err = cmp.Or(v.keys.absent, err); !yield(name, err) || err != nil {
+				return
+			}
+		}
+		err := v.keys.absent
+		if err == nil && !v.keys.givenUp { // it may have been unmounted meanwhile
+			err = v.keys.checkMark(ctx)
+		}
+		if err != nil {
+			yield("", err)
+		}
+	}
 }

@@ -45,7 +45,7 @@ func OpenForWorker(ctx context.Context, location, keyPlace string, keys *api.Buc
 			return nil, err
 		}
 	}
-	view.keys, err = viewKeys(ctx, WithKeys(place, keyPlace), keys)
+	view.keys, err = viewKeys(ctx, WithKeys(place, keyPlace), keys, without)
 	return view, err
 }
 

@@ -37,6 +37,9 @@ type Encryption struct {
 // Equal compares all fields.
 func (e Encryption) Equal(other Encryption) bool { return reflect.DeepEqual(e, other) }
 
+// Rotating says whether some of the group's keys may have yet to be wrapped again.
+func (e Encryption) Rotating() bool { return e.Rotated && e.Wrapped != e.Round }
+
 // Unswept returns the order as it is before any pass, since tenants and keys may have gone back.
 func (e Encryption) Unswept() Encryption {
 	return Encryption{KMS: e.KMS, Since: e.Since, Round: e.Round, Rotated: e.Rotated, Earlier: e.Earlier, HadPlain: e.HadPlain}
@@ -55,6 +58,32 @@ func (e Encryption) Under(master string, round uint64) Encryption {
 	}
 	e.KMS, e.Round, e.Needing = master, round, nil
 	return e
+}
+
+// An EarlierKey is a master key that some key has left, and the count of those that still need it. Package keys has the rules.
+type EarlierKey struct {
+	KMS string `json:"kms"`
+	// By is what really wrapped those keys. Unless Whole is set only that is meant, and the URL stays in use.
+	By    string `json:"by"`
+	Whole bool   `json:"whole,omitempty"`
+	// Groups have had it as theirs.
+	Groups []string  `json:"groups,omitempty"`
+	Since  time.Time `json:"since"`
+
+	KeyCount `json:"count,omitzero"`
+}
+
+// A KeyCount is how far the count for an [EarlierKey] has come. The zero value has it begin again.
+type KeyCount struct {
+	// Left is what the last count found, if Counted.
+	Left    api.KeysLeft `json:"left,omitzero"`
+	Counted bool         `json:"counted,omitempty"`
+	// Mark is that of a count that is under way, and may release it.
+	Mark uint64 `json:"mark,omitempty"`
+	// Released says that no key in storage needs it, and that none may be put under it. A backup of the keys
+	// doesn't need it either, once it has so many [KeyChanges].
+	Released bool   `json:"released,omitempty"`
+	Changes  uint64 `json:"changes,omitempty"`
 }
 
 // KeyChanges tells workers and backups which wrapped keys to read again. A new key is no change.
@@ -95,6 +124,10 @@ func (r *Record) sweepAfresh() {
 	r.Encryption = maps.Clone(r.Encryption)
 	for group, e := range r.Encryption {
 		r.Encryption[group] = e.Unswept()
+	}
+	r.EarlierKeys = slices.Clone(r.EarlierKeys)
+	for i := range r.EarlierKeys {
+		r.EarlierKeys[i].KeyCount = KeyCount{}
 	}
 }
 

@@ -44,4 +44,5 @@ func (w *worker) tendKeys() {
 	w.tasks.Go(func() { w.ring.Run(w.ctx, users, news) })
 	sweeper := &keys.Sweeper{Ring: w.ring, Files: w.storage, Convert: w.tenants.Convert, Unready: w.tenants.Fleet.Unready, Active: w.elected(".encryption")}
 	w.tasks.Go(func() { sweeper.Run(w.ctx) })
+	w.tasks.Go(func() { w.ring.RunCounts(w.ctx, sweeper.Active) })
 }

@@ -14,21 +14,20 @@ import (
 
 // This file asks the key services whether the keys in memory could still be unwrapped (K3).
 
-// A master is the same for the keys that a service allows or denies together.
-type master struct {
-	kms   string
-	by    kms.Version
+// A fate is the same for the keys that a service allows or denies together.
+type fate struct {
+	Master
 	alone string // the record's name, until it is known what wrapped it
 }
 
-func masterOf(r Record) master {
-	if by := r.version(); by != "" {
-		return master{kms: r.KMS, by: by}
+func fateOf(r Record) fate {
+	if m := r.master(); m.By != "" {
+		return fate{Master: m}
 	}
-	return master{alone: r.Name}
+	return fate{alone: r.Name}
 }
 
-// check tries a master on the oldest of its keys, which another key that has taken its name wouldn't open.
+// check tries some keys of one fate on the oldest, which another key that has taken the master key's name wouldn't open.
 // It says whether that settles it until the next check is due.
 func (r *Ring) check(ctx context.Context, keys []*held) bool {
 	tried := make(map[*held]Record, len(keys))

@@ -2,18 +2,18 @@ package keys
 
 import (
 	"context"
-	"time"
 
 	"paddock/api"
 	"paddock/internal/base/crypt"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/storage"
 	"paddock/internal/worker/keys/kms"
 	"paddock/internal/worker/tenant/provision"
 	"paddock/internal/worker/tenant/settings"
 )
 
-// This file makes keys, and wraps them again.
+// This file makes keys.
 
 // An Origin says what a tenant's key is for.
 type Origin struct {
@@ -30,44 +30,63 @@ type Origin struct {
 // Mint gives a tenant a new key, which is durable when it returns (K1). It returns nil if nothing asks for one.
 // A new tenant's name must have been claimed, and the key is only for the head that is published under that claim: see [Ring.Shred].
 func (r *Ring) Mint(ctx context.Context, tenant string, id lease.TenantID, o Origin) (*crypt.Key, error) {
+	to, converted, err := r.wrappingFor(ctx, o)
+	if err != nil || to.KMS == "" {
+		return nil, err
+	}
+	key, changes := crypt.NewKey(), r.changes()
+	record := Record{Name: NameOf(tenant, key.ID()), Tenant: id, At: r.cfg.Clock.Now().UTC(), From: o.From, Converted: converted}
+	calling, cancel := context.WithTimeout(ctx, callWait)
+	defer cancel()
+	if record, err = r.wrap(calling, record, key, to, forTenants); err != nil {
+		return nil, err
+	}
+	if err = r.noteFork(ctx, record); api.CodeOf(err) == api.Conflict {
+		return nil, err
+	}
+	if err == nil {
+		err = r.cfg.Storage.Publish(ctx, record.Name, record.Head())
+	}
+	if err == nil {
+		record, err = r.followSource(ctx, record, o)
+	}
+	if err != nil {
+		return nil, api.Errorf(api.Unavailable, "the tenant's key can't be stored: %v", err)
+	}
+	return r.keep(key, record, changes), nil
+}
+
+// wrappingFor returns what a new key is to have now, and its [Record.Converted].
+func (r *Ring) wrappingFor(ctx context.Context, o Origin) (_ Wrapping, converted bool, _ error) {
 	if o.FromKey != (crypt.KeyID{}) {
 		source, err := r.Record(ctx, o.From, o.FromKey)
 		if err != nil {
-			return nil, err
+			return Wrapping{}, false, err
 		}
 		if source.Shredded {
-			return nil, source.ShreddedError()
+			return Wrapping{}, false, source.ShreddedError()
 		}
 		if source.Own || r.WrappingOf(o.Group, "").KMS == "" {
 			o.KMS = source.KMS
 		}
 		o.Converted = source.Converted
 	}
-	to := r.WrappingOf(o.Group, o.KMS)
-	if to.KMS == "" {
-		return nil, nil
+	return r.WrappingOf(o.Group, o.KMS), o.Converted, nil
+}
+
+// followSource follows the storing of a new key. A rotation or a shred of its source that listed the forks before then has missed it.
+func (r *Ring) followSource(ctx context.Context, record Record, o Origin) (_ Record, err error) {
+	if record, err = r.keepUp(ctx, record, nil); err != nil || o.FromKey == (crypt.KeyID{}) {
+		return record, err
 	}
-	key, changes := crypt.NewKey(), r.changes()
-	record := Record{Name: NameOf(tenant, key.ID()), Tenant: id, At: r.cfg.Clock.Now().UTC(), From: o.From, Converted: o.Converted}
-	calling, cancel := context.WithTimeout(ctx, callWait)
-	defer cancel()
-	record, err := r.services.wrap(calling, record, key, to, forTenants)
-	if err != nil {
-		return nil, err
+	to, _, err := r.wrappingFor(ctx, o)
+	if err != nil || to == record.Wrapping || !to.Own && !record.Own {
+		return record, err
 	}
-	if o.From != "" && o.From != tenant {
-		err = r.noteFork(ctx, o.From, tenant)
+	if record, err = r.rewrap(ctx, record, to, forTenants, nil); err != nil {
+		return record, err
 	}
-	if err == nil {
-		err = r.cfg.Storage.Publish(ctx, record.Name, record.Head())
-	}
-	if err == nil && !to.Own {
-		err = r.keepUp(ctx, record, nil)
-	}
-	if err != nil {
-		return nil, api.Errorf(api.Unavailable, "the tenant's key can't be stored: %v", err)
-	}
-	return r.keep(key, record, changes), nil
+	return r.followSource(ctx, record, o)
 }
 
 // ForNew implements [provision.Keys].
@@ -80,25 +99,19 @@ func (r *Ring) ForNew(ctx context.Context, name string, head lease.Head, from pr
 	return key.ID(), err
 }
 
-// keepUp follows the storing of a key under its group's master key. A rotation that began before then may have missed it.
-func (r *Ring) keepUp(ctx context.Context, record Record, warn Warning) error {
-	if _, err := r.cfg.Records.Refresh(ctx); err != nil {
-		return err
+// noteFork makes sure that a key's source leads to it, if it is a fork's.
+func (r *Ring) noteFork(ctx context.Context, key Record) error {
+	if !key.IsFork() {
+		return nil
 	}
-	if now := r.WrappingOf(record.Group, ""); now.Round > record.Round {
-		if err := r.rewrap(ctx, record, now, forTenants, warn); err != nil {
+	note := key.ForkNote()
+	if note.LongFork != "" {
+		if err := level.Need(level.Fifth.Stamp(), "a fork of an encrypted tenant, with over 109 characters in the two names,"); err != nil {
 			return err
 		}
-		record.Wrapping = now
-		return r.keepUp(ctx, record, warn)
 	}
-	return nil
-}
-
-func (r *Ring) noteFork(ctx context.Context, source, fork string) error {
-	note := Record{At: r.cfg.Clock.Now().UTC()}
 	made := func(state storage.State) (bool, error) { return state.Head.Lease != 0, nil }
-	_, err := storage.UpdateUnless(ctx, r.cfg.Storage, forkName(source, fork), made, func(lease.Number, lease.Head) (lease.Head, error) { return note.Head(), nil })
+	_, err := storage.UpdateUnless(ctx, r.cfg.Storage, note.Name, made, func(lease.Number, lease.Head) (lease.Head, error) { return note.Head(), nil })
 	return err
 }
 
@@ -111,56 +124,9 @@ func (r *Ring) WrappingOf(group, own string) Wrapping {
 	return Wrapping{KMS: g.KMS, Group: group, Round: g.Round}
 }
 
-// A Warning is given between the claim of a key's head and its change. Whoever hears it and then settles that head either
-// finds the change or prevents it, even if nothing more is heard. It may be nil.
-type Warning func(context.Context) error
-
-// Rewrap puts one key under another master key, or under the latest version of the same. The caller then notes the change in the cluster record.
-func (r *Ring) Rewrap(ctx context.Context, record Record, to Wrapping, warn Warning) error {
-	err := r.rewrap(ctx, record, to, forTenants, warn)
-	if record.Wrapping = to; err == nil && !to.Own {
-		err = r.keepUp(ctx, record, warn)
-	}
-	return err
-}
-
-// rewrap never brings back a key that has been shredded meanwhile. A rotation doesn't undo a later change either.
-func (r *Ring) rewrap(ctx context.Context, record Record, to Wrapping, why purpose, warn Warning) error {
-	ctx, cancel := context.WithTimeout(ctx, 3*callWait)
-	defer cancel()
-	key, err := r.services.unwrap(ctx, &record, why) // and not from memory, or a customer's denial could be evaded
-	if err != nil {
-		return err
-	}
-	next, err := r.services.wrap(ctx, record, key, to, why)
-	if err != nil {
-		return err
-	}
-	_, err = storage.Update(ctx, r.cfg.Storage, record.Name, func(_ lease.Number, head lease.Head) (lease.Head, error) {
-		now, err := Parse(record.Name, head)
-		if err != nil || now.Shredded || why == forRotation && (now.Round > to.Round || (now.Own || to.Own) && now.Wrapping != record.Wrapping) {
-			return head, err
-		}
-		if warn != nil {
-			err = warn(ctx)
-		}
-		next.At = r.after(now.At)
-		return next.Head(), err
-	})
-	return err
-}
-
-// after returns the time, or a later one than last if the clock is behind.
-func (r *Ring) after(last time.Time) time.Time {
-	if now := r.cfg.Clock.Now().UTC(); now.Sub(last) >= time.Microsecond {
-		return now
-	}
-	return last.Add(time.Microsecond)
-}
-
 // A Sample is a key of no tenant, by which workers show that they can use a master key.
 type Sample struct {
-	KMS     string      `json:"kms"`
+	Master
 	ID      crypt.KeyID `json:"id"`
 	Wrapped []byte      `json:"wrapped"`
 }
@@ -174,8 +140,8 @@ func (r *Ring) NewSample(ctx context.Context, master string) (Sample, error) {
 	ctx, cancel := context.WithTimeout(ctx, callWait)
 	defer cancel()
 	key := crypt.NewKey()
-	wrapped, _, err := r.services.client.Wrap(ctx, u, key)
-	return Sample{master, key.ID(), wrapped}, err
+	wrapped, by, err := r.services.client.Wrap(ctx, u, key)
+	return Sample{Master{master, by}, key.ID(), wrapped}, err
 }
 
 // Try unwraps another worker's sample.

@@ -5,12 +5,17 @@
 //   - K2. A wrapped key is replaced only by one that has been seen to unwrap, and only a shred removes one.
 //   - K3. A tenant closes only on its key service's own word, or after a shred. Its log and its wrapped key stay.
 //   - K4. A group is found to have no plain copy only by a pass that began once no worker could make a plain tenant in it.
+//   - K5. A master key is released only by a count of all keys, which marks it in the cluster record first. Whoever stores a key reads
+//     that record afterwards, and takes the mark or the release away if the key needs that master key.
 package keys
 
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"iter"
 	"strings"
@@ -28,12 +33,14 @@ const recordFormat = 1
 
 // A Record is what storage and the keys' backup have of one key. One with neither a wrapped key nor Shredded notes a fork.
 type Record struct {
-	// Name is the head's: see [NameOf] and [forkName].
+	// Name is the head's: see [NameOf] and [Record.ForkNote].
 	Name   string         `json:"-"`
 	Tenant lease.TenantID `json:"-"`
 	// At rises with each change of the record.
 	At       time.Time `json:"at"`
 	Shredded bool      `json:"-"`
+	// Damage says why the record can't be read. It then has only its name, and perhaps its tenant.
+	Damage error `json:"-"`
 
 	Wrapping
 	Wrapped []byte `json:"wrapped,omitempty"`
@@ -41,6 +48,8 @@ type Record struct {
 	By kms.Version `json:"by,omitempty"`
 	// From is the name of the tenant that this one is a fork of.
 	From string `json:"from,omitempty"`
+	// LongFork is the name of the fork that the record notes, if its own name has only a digest of that.
+	LongFork string `json:"fork,omitempty"`
 	// Converted says that the tenant, or the one that it is a copy of, was stored in the clear before it had the key.
 	Converted bool `json:"converted,omitempty"`
 }
@@ -62,7 +71,22 @@ func NameOf(tenant string, id crypt.KeyID) string { return PrefixOf(tenant) + id
 
 const forkMark = "fork-"
 
-func forkName(tenant, fork string) string { return PrefixOf(tenant) + forkMark + fork }
+// maxName is the longest that storage takes.
+const maxName = 120
+
+// IsFork says whether the key was made for a copy of a tenant of another name.
+func (r Record) IsFork() bool { return r.From != "" && r.From != r.TenantName() }
+
+// ForkNote returns the record that leads from such a key's source to it.
+func (r Record) ForkNote() Record {
+	tenant, fork := r.From, r.TenantName()
+	note := Record{Name: PrefixOf(tenant) + forkMark + fork, At: r.At}
+	if len(note.Name) > maxName {
+		digest := sha256.Sum256([]byte(fork))
+		note.Name, note.LongFork = PrefixOf(tenant)+forkMark+hex.EncodeToString(digest[:16]), fork
+	}
+	return note
+}
 
 // Split returns the two parts of a record's name.
 func Split(name string) (tenant, rest string, ok bool) {
@@ -85,7 +109,7 @@ func (r Record) ID() crypt.KeyID {
 func (r Record) Fork() string {
 	_, rest, _ := Split(r.Name)
 	if fork, is := strings.CutPrefix(rest, forkMark); is {
-		return fork
+		return cmp.Or(r.LongFork, fork)
 	}
 	return ""
 }
@@ -96,8 +120,8 @@ func (r Record) TenantName() string {
 	return tenant
 }
 
-// Live says whether the record has a wrapped key.
-func (r Record) Live() bool { return len(r.Wrapped) > 0 }
+// Live says whether the record has a wrapped key, or may have.
+func (r Record) Live() bool { return len(r.Wrapped) > 0 || r.Damage != nil && r.Fork() == "" }
 
 // Head returns the record as a name's first head. That of a shredded key is a tombstone with shorter settings, which has
 // the stores erase the heads before it.
@@ -105,6 +129,13 @@ func (r Record) Head() lease.Head {
 	text, _ := json.Marshal(r) // it has only plain values
 	head := lease.Head{Version: lease.Version{Lease: 1, Seq: 1}, Tenant: r.Tenant, Deleted: r.Shredded}
 	head.Settings = append([]byte{recordFormat}, text...)
+	return head
+}
+
+// RestoredHead is [Record.Head] for a restore. Two workers that read the record before and after a rotation leave the later.
+func (r Record) RestoredHead() lease.Head {
+	head := r.Head()
+	head.Seq = uint64(max(r.At.UnixMicro(), 1))
 	return head
 }
 
@@ -116,10 +147,13 @@ func Parse(name string, head lease.Head) (Record, error) {
 	if err == nil {
 		err = json.Unmarshal(in.Rest(), &r)
 	}
-	if err != nil {
-		return r, fmt.Errorf("read %s: %w", name, err)
+	if err == nil && r.Fork() == "" && r.Live() == r.Shredded {
+		err = errors.New("it has to be either a wrapped key or a shredded one")
 	}
-	return r, nil
+	if err != nil {
+		r = Record{Name: name, Tenant: head.Tenant, Damage: fmt.Errorf("read %s: %w", name, err)}
+	}
+	return r, r.Damage
 }
 
 func read(ctx context.Context, s storage.Heads, name string) (Record, error) {
@@ -133,11 +167,11 @@ func read(ctx context.Context, s storage.Heads, name string) (Record, error) {
 	return Parse(name, state.Head)
 }
 
-// Scan yields the records whose names have a prefix, shredded ones too. An error ends it.
+// Scan yields the records whose names have a prefix, shredded and damaged ones too. An error ends it.
 // Each wrapped key is settled, since an earlier master key may be destroyed on the strength of it.
 func Scan(ctx context.Context, s storage.Heads, prefix string) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
-		for page, err := range storage.Pages(ctx, s, storage.Query{Prefix: prefix, Limit: pageSize}) {
+		for page, err := range storage.Pages(ctx, s, storage.Query{Prefix: prefix, Limit: pageSize, KeepUnreadable: true}) {
 			if err != nil {
 				yield(Record{}, err)
 				return
@@ -152,17 +186,22 @@ func Scan(ctx context.Context, s storage.Heads, prefix string) iter.Seq2[Record,
 }
 
 func settled(ctx context.Context, s storage.Heads, e storage.Entry) (Record, error) {
-	r, err := Parse(e.Name, e.Head)
-	if err != nil || !r.Live() || e.Doubt == storage.Settled {
-		return r, err
+	if e.Unreadable {
+		return Record{Name: e.Name, Damage: fmt.Errorf("storage can't give %s", e.Name)}, nil
 	}
+	if r, _ := Parse(e.Name, e.Head); !r.Live() || e.Doubt == storage.Settled {
+		return r, nil
+	}
+	return settle(ctx, s, e.Name)
+}
+
+// settle returns a damaged record as [Scan] does.
+func settle(ctx context.Context, s storage.Heads, name string) (Record, error) {
 	ctx, cancel := context.WithTimeout(ctx, callWait)
 	defer cancel()
-	head, err := storage.SettledHead(ctx, s, e.Name)
-	if err != nil {
-		return r, err
-	}
-	return Parse(e.Name, head)
+	head, err := storage.SettledHead(ctx, s, name)
+	r, _ := Parse(name, head)
+	return r, err
 }
 
 const pageSize = 1000

@@ -69,21 +69,21 @@ func (r *Ring) Review(ctx context.Context, users Users, now time.Time) {
 		return now.Sub(h.usedAt) >= keepFor && !users.Holds(r.recordOf(h).TenantName()) && r.drop(h)
 	})
 	r.rereadChanged(ctx, all)
-	byMaster, due := map[master][]*held{}, map[master]bool{}
+	byFate, due := map[fate][]*held{}, map[fate]bool{}
 	for _, h := range all {
 		if h.key.Withdrawn() != nil {
 			continue
 		}
-		m := masterOf(r.recordOf(h))
-		byMaster[m] = append(byMaster[m], h)
+		m := fateOf(r.recordOf(h))
+		byFate[m] = append(byFate[m], h)
 		if h.usedAt.After(r.checked[m]) && now.Sub(r.checked[m]) >= checkEvery {
 			due[m] = true
 		}
 	}
-	maps.DeleteFunc(r.checked, func(m master, _ time.Time) bool { return byMaster[m] == nil })
+	maps.DeleteFunc(r.checked, func(m fate, _ time.Time) bool { return byFate[m] == nil })
 	var mu sync.Mutex
-	_ = parallel.Each(checksAtOnce, slices.Collect(maps.Keys(due)), func(m master) error {
-		if r.check(ctx, byMaster[m]) {
+	_ = parallel.Each(checksAtOnce, slices.Collect(maps.Keys(due)), func(m fate) error {
+		if r.check(ctx, byFate[m]) {
 			mu.Lock()
 			defer mu.Unlock()
 			r.checked[m] = now
@@ -183,8 +183,8 @@ func (r *Ring) readAgain(ctx context.Context, was Record) (Record, error) {
 			}
 			return was.Head(), nil
 		})
-		if err == nil && !was.Own {
-			err = r.keepUp(ctx, was, nil)
+		if err == nil {
+			_, err = r.keepUp(ctx, was, nil)
 		}
 	case state.Promised > head.Lease:
 		head, err = storage.SettledHead(ctx, r.cfg.Storage, was.Name)

@@ -57,13 +57,14 @@ type Ring struct {
 	flights  singleflight.Group
 	gifts    gifts
 	plain    creations
+	leaving  sync.Mutex // so that one of a rotation's many keys notes their earlier master key
 
 	mu       sync.RWMutex
 	held     map[crypt.KeyID]*held
 	failures map[crypt.KeyID]failure
 
-	checked  map[master]time.Time // when each was last found allowed. Only [Ring.Review] uses it
-	era      uint32               // of the last review
+	checked  map[fate]time.Time // when each was last found allowed. Only [Ring.Review] uses it
+	era      uint32             // of the last review
 	withdraw prometheus.Counter
 }
 
@@ -87,7 +88,7 @@ type failure struct {
 // New returns an empty ring. It is of no use for long without [Ring.Run].
 func New(cfg Config) *Ring {
 	metrics := promauto.With(cfg.Metrics)
-	r := &Ring{cfg: cfg, services: newServices(cfg.Workers, metrics), held: map[crypt.KeyID]*held{}, failures: map[crypt.KeyID]failure{}, checked: map[master]time.Time{}}
+	r := &Ring{cfg: cfg, services: newServices(cfg.Workers, metrics), held: map[crypt.KeyID]*held{}, failures: map[crypt.KeyID]failure{}, checked: map[fate]time.Time{}}
 	r.withdraw = metrics.NewCounter(prometheus.CounterOpts{Name: "paddock_keys_withdrawn_total", Help: "Tenants' keys that this worker gave up, since they were denied or shredded."})
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "paddock_keys_held", Help: "Tenants' keys in this worker's memory."}, func() float64 {
 		r.mu.RLock()

@@ -95,6 +95,8 @@ func (s *services) note(began time.Time, err error) {
 func (s *services) unwrap(ctx context.Context, r *Record, why purpose) (*crypt.Key, error) {
 	if r.Shredded {
 		return nil, r.ShreddedError()
+	} else if r.Damage != nil {
+		return nil, r.Damage
 	}
 	u, err := kms.Parse(r.KMS)
 	if err == nil {

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -97,6 +98,7 @@ type sweep struct {
 	groups map[string]cluster.Encryption
 	era    uint32
 	work   errgroup.Group
+	moved  atomic.Bool // some key has gone to its group's master key
 
 	mu      sync.Mutex
 	left    map[string]*api.EncryptionLeft
@@ -168,8 +170,9 @@ func (p *sweep) noteWork(group string) {
 	p.worked[group] = true
 }
 
-func plain(l *api.EncryptionLeft) *int   { return &l.Plain }
-func history(l *api.EncryptionLeft) *int { return &l.History }
+func unwrapped(l *api.EncryptionLeft) *int { return &l.Keys }
+func plain(l *api.EncryptionLeft) *int     { return &l.Plain }
+func history(l *api.EncryptionLeft) *int   { return &l.History }
 
 // rotate wraps again the keys from before their groups' rounds, those of deleted tenants too.
 func (p *sweep) rotate(ctx context.Context) error {
@@ -194,6 +197,11 @@ func (p *sweep) rotateOne(ctx context.Context, group string, g cluster.Encryptio
 	is := func(master string) bool { return kms.Same(master, record.KMS) }
 	to, member := Wrapping{KMS: g.KMS, Group: group, Round: g.Round}, record.Group == group
 	switch {
+	case record.Damage != nil && g.Rotated:
+		p.count(group, record.TenantName(), unwrapped, fmt.Errorf("its wrapped key is damaged, and may be of this group, so restore it under another name, and shred it: %w", record.Damage))
+		return
+	case record.Damage != nil:
+		return
 	case !record.Own:
 		if member && record.Round > max(g.Round, p.later[group].Round) {
 			p.later[group] = record.Wrapping
@@ -213,8 +221,10 @@ func (p *sweep) rotateOne(ctx context.Context, group string, g cluster.Encryptio
 		return
 	}
 	p.work.Go(func() error {
-		if err := p.Ring.rewrap(ctx, record, to, forRotation, nil); err != nil {
-			p.count(group, record.TenantName(), func(l *api.EncryptionLeft) *int { return &l.Keys }, err)
+		if err := p.Ring.rotate(ctx, record, to); err != nil {
+			p.count(group, record.TenantName(), unwrapped, err)
+		} else if !record.Own || member {
+			p.moved.Store(true)
 		}
 		return nil
 	})
@@ -297,24 +307,34 @@ func (p *sweep) lookAtFiles(ctx context.Context, group, name string, m pagefile.
 
 // countDeleted counts the deleted tenants that are kept with plain files. Nothing converts those.
 func (p *sweep) countDeleted(ctx context.Context) error {
-	for e, err := range storage.Scan(ctx, p.Ring.cfg.Storage, deleted.Prefix) {
+	for page, err := range storage.Pages(ctx, p.Ring.cfg.Storage, storage.Query{Prefix: deleted.Prefix, Limit: pageSize, KeepUnreadable: true}) {
 		if err != nil {
 			return err
 		}
-		kept, err := deleted.Read(e.Name, e.Head)
-		if err != nil {
-			return err
-		}
-		group, m, err := readHead(e.Name, kept.Head)
-		if err != nil {
-			return err
-		}
-		if _, due := p.groups[group]; due && !m.AllEncrypted() && (!kept.OnlyTags || !m.Converted()) {
-			p.count(group, kept.Name, func(l *api.EncryptionLeft) *int { return &l.Deleted }, nil)
+		for _, e := range page.Entries {
+			if e.Unreadable || e.Head.Exists() {
+				p.visitDeleted(e)
+			}
 		}
 	}
 	return nil
 }
+
+func (p *sweep) visitDeleted(e storage.Entry) {
+	kept, err := deleted.Read(e.Name, e.Head)
+	group, m, headErr := readHead(e.Name, kept.Head)
+	for due, g := range p.groups {
+		if e.Unreadable || err != nil || headErr != nil {
+			if g.ClearAt.IsZero() { // or else it was found not to be plain
+				p.count(due, deleted.NameIn(e.Name), keptPlain, errUnreadable)
+			}
+		} else if due == group && !m.AllEncrypted() && (!kept.OnlyTags || !m.Converted()) {
+			p.count(group, kept.Name, keptPlain, nil)
+		}
+	}
+}
+
+func keptPlain(l *api.EncryptionLeft) *int { return &l.Deleted }
 
 // after returns a group's state, given a pass that began at that time.
 func after(g cluster.Encryption, left api.EncryptionLeft, began, now time.Time) cluster.Encryption {
@@ -350,19 +370,23 @@ func (p *sweep) report(ctx context.Context, began time.Time) error {
 			changed[group] = next
 		}
 	}
-	if len(changed) == 0 {
+	if len(changed) == 0 && !p.moved.Load() {
 		return nil
 	}
 	_, err := p.Ring.cfg.Records.Update(ctx, func(r *cluster.Record) error {
+		noted := p.moved.Load() // so that a key which holds up the rotation doesn't keep the others from their backup
 		for group, next := range changed {
 			was := r.Encryption[group]
 			if was.Round != p.groups[group].Round || r.KeyNews().Era != p.era { // the next pass is for that
 				was.HadPlain = was.HadPlain || next.HadPlain
 				next = was
 			} else if was.Wrapped != next.Wrapped && next.Rotated {
-				r.KeyChanges.Note("")
+				noted = true
 			}
 			r.Encryption[group] = next
+		}
+		if noted {
+			r.KeyChanges.Note("")
 		}
 		return nil
 	})

@@ -39,9 +39,21 @@ func (c *copier) restoreKey(ctx context.Context, name string) error {
 		return fmt.Errorf("%w: the backup of the keys lacks %s, so give another with --keys", ErrDamaged, name)
 	}
 	if err == nil {
-		_, err = storage.SettledHead(ctx, c.Storage, name)
+		state.Head, err = storage.SettledHead(ctx, c.Storage, name)
+	}
+	if key, _ := keys.Parse(name, state.Head); err == nil && key.IsFork() {
+		err = c.restoreNote(ctx, key.ForkNote())
 	}
 	return err
+}
+
+// restoreNote goes by a fork's key, which a backup may have got without the note.
+func (c *copier) restoreNote(ctx context.Context, note keys.Record) error {
+	state, err := c.Storage.Read(ctx, note.Name)
+	if err != nil || state.Head.Lease != 0 {
+		return err
+	}
+	return c.Publish(ctx, note.Name, note.RestoredHead())
 }
 
 // givesUpKey says whether the operator has given up a key, by its own name or its tenant's. That counts only if it is damaged.

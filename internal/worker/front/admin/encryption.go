@@ -1,9 +1,7 @@
 package admin
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,9 +16,7 @@ import (
 	"paddock/internal/storage"
 	"paddock/internal/worker/keys"
 	"paddock/internal/worker/keys/kms"
-	"paddock/internal/worker/pages"
 	"paddock/internal/worker/tenant/migrate"
-	"paddock/internal/worker/tenant/settings"
 )
 
 const (
@@ -30,22 +26,22 @@ const (
 )
 
 // checkMaster refuses a master key unless every worker that is up can unwrap what this one wraps.
-func (t *Tenants) checkMaster(ctx context.Context, master string) error {
+func (t *Tenants) checkMaster(ctx context.Context, master string) (m keys.Master, _ error) {
 	if _, err := kms.Parse(master); err != nil {
-		return api.Errorf(api.BadRequest, "%v", err)
+		return m, api.Errorf(api.BadRequest, "%v", err)
 	}
 	if err := t.refresh(ctx); err != nil {
-		return err
+		return m, err
 	}
 	if r := t.Record(); len(r.KeyBackups) == 0 && (r.MostUrgentBackup().Due > 0 || r.Backup.Followers > 0) {
-		return api.Errorf(api.Conflict, "the cluster's backup has no place for keys, so it couldn't copy an encrypted tenant: run `paddock backup run PLACE --keys OTHER-PLACE` once first")
+		return m, api.Errorf(api.Conflict, "the cluster's backup has no place for keys, so it couldn't copy an encrypted tenant: run `paddock backup run PLACE --keys OTHER-PLACE` once first")
 	}
 	sample, err := t.Fleet.Ring.NewSample(ctx, master)
 	if err != nil {
-		return api.Errorf(api.BadRequest, "%s can't use %s, so nothing was changed: %v", t.Fleet.Node.Peers().Name(), master, err)
+		return m, api.Errorf(api.BadRequest, "%s can't use %s, so nothing was changed: %v", t.Fleet.Node.Peers().Name(), master, err)
 	}
 	up := slices.DeleteFunc(t.Fleet.Node.View().Workers(), func(m cluster.Member) bool { return !m.Up() })
-	return parallel.Each(parallel.All, up, func(m cluster.Member) error {
+	return sample.Master, parallel.Each(parallel.All, up, func(m cluster.Member) error {
 		r, err := t.Fleet.askWithin(ctx, sampleWait, m.Name, question{Sample: &sample})
 		if err != nil {
 			return api.Errorf(api.Unavailable, "%s didn't say whether it can use %s: %v", m.Name, master, err)
@@ -59,17 +55,23 @@ func (t *Tenants) checkMaster(ctx context.Context, master string) error {
 // EncryptGroup has all of a group's tenants encrypted, in the background. If they are, their keys are wrapped again.
 func (t *Tenants) EncryptGroup(ctx context.Context, name string, master api.MasterKey) (api.GroupEncryption, error) {
 	group, err := t.findGroup(ctx, name)
+	var to keys.Master
 	if err == nil {
-		err = t.checkMaster(ctx, master.KMS)
+		to, err = t.checkMaster(ctx, master.KMS)
 	}
 	if err != nil {
 		return api.GroupEncryption{}, err
 	}
+	var from keys.Sample // so that it is counted even if the group has no key under it
+	if earlier := t.Record().Encryption[group].KMS; earlier != "" && !kms.Same(earlier, master.KMS) {
+		from, _ = t.Fleet.Ring.NewSample(ctx, earlier) // or else the first key that leaves it has it counted
+	}
 	if err := t.Fleet.update(ctx, func(r *cluster.Record) error {
 		g, now := r.Encryption[group], t.Pages.Clock().Now().UTC()
 		if g.KMS == "" {
-			g.Since = now
+			g.Since, g.HadPlain = now, !r.Blank() // disks may have rows of a tenant that storage no longer has
 		}
+		keys.Order(r, group, from.Master, to, now)
 		if r.Encryption == nil {
 			r.Encryption = map[string]cluster.Encryption{}
 		}
@@ -102,7 +104,7 @@ func keyBackups(r *cluster.Record) []api.KeyBackup {
 func describeEncryption(r *cluster.Record, group string, now time.Time) api.GroupEncryption {
 	g := r.Encryption[group]
 	d := api.GroupEncryption{Group: migrate.GroupName(group), KMS: g.KMS, Counted: g.Swept, Left: g.Left, ClearAt: g.ClearAt}
-	rotating := g.Rotated && g.Wrapped != g.Round
+	rotating := g.Rotating()
 	d.Rewrapping = rotating || len(g.Needing) > 0
 	if g.KMS == "" {
 		d.Summary = fmt.Sprintf("The group %s isn't encrypted.", d.Group)
@@ -121,6 +123,12 @@ func describeEncryption(r *cluster.Record, group string, now time.Time) api.Grou
 	say(len(g.Left.Workers) > 0, "These workers didn't answer, or are still storing a plain tenant: %s. Remove any that is gone for good.", strings.Join(g.Left.Workers, ", "))
 	say(rotating, "Its keys are being wrapped again, so keep the earlier master key.")
 	say(len(g.Needing) > 0, "Tenants of other groups still have the earlier master key as their own, so keep it. Among them: %s.", strings.Join(g.Needing, ", "))
+	for _, e := range r.EarlierKeys {
+		if why := whyNeeded(r, e); why != "" && slices.Contains(e.Groups, group) && !rotating && len(g.Needing) == 0 {
+			d.Rewrapping = d.Rewrapping || len(keys.GroupsUnder(r, e)) == 0
+			said = append(said, why)
+		}
+	}
 	say(len(g.Left.Examples) > 0, "Among those that it waits for: %s.", strings.Join(g.Left.Examples, ", "))
 	say(g.Left.Trouble != "", "One failure was that of %s.", g.Left.Trouble)
 	say(g.ClearAt.After(now), "Storage has no plain copy left, and workers' disks will have none from %s.", g.ClearAt.Format(time.RFC3339))
@@ -169,98 +177,6 @@ func (f *Fleet) Unready(ctx context.Context) (silent []string, creating map[stri
 	return silent, creating, err
 }
 
-// TenantKey describes a tenant's key, without waking it.
-func (t *Tenants) TenantKey(ctx context.Context, name string) (api.TenantKey, error) {
-	described, _, err := t.tenantKey(ctx, name)
-	return described, err
-}
-
-func (t *Tenants) tenantKey(ctx context.Context, name string) (d api.TenantKey, record keys.Record, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, storageWait)
-	defer cancel()
-	head, err := t.sure(ctx, name)
-	if err != nil {
-		return d, record, err
-	}
-	m, err := pages.ManifestOf(name, head)
-	if record.Tenant = head.Tenant; err == nil && m.Encrypted() {
-		record, err = t.Fleet.Ring.Record(ctx, name, m.Key)
-	}
-	return api.TenantKey{Tenant: name, Encryption: settings.EncryptionOf(m), KMS: record.KMS, Own: record.Own, WrappedAt: record.At}, record, err
-}
-
-// SetTenantKey puts a tenant's key under a master key of its own, or back under its group's. A tenant with no key is converted first.
-func (t *Tenants) SetTenantKey(ctx context.Context, name string, master api.MasterKey) (api.TenantKey, error) {
-	d, record, err := t.tenantKey(ctx, name)
-	if err == nil {
-		err = t.prepareMaster(ctx, master.KMS)
-	}
-	id, converts := record.Tenant, d.Encryption == "" || d.Encryption == api.Converting
-	if err == nil && converts {
-		if _, err = t.sendTo(ctx, name, id, call.Encrypt, master); err == nil {
-			d, record, err = t.tenantKey(ctx, name)
-		}
-	}
-	if err != nil {
-		return d, err
-	}
-	if record.Tenant != id {
-		return d, api.Errorf(api.TenantNotFound, "%s was deleted meanwhile", name)
-	}
-	if to := t.Fleet.Ring.WrappingOf(record.Group, master.KMS); !converts || record.Wrapping != to {
-		if err := t.rewrapRelatives(ctx, record, master.KMS); err != nil {
-			return d, err
-		}
-		warn := func(ctx context.Context) error { return t.storeKeyChange(ctx, name) }
-		if err := cmp.Or(t.Fleet.Ring.Rewrap(ctx, record, to, warn), t.noteKeyChange(ctx, name)); err != nil {
-			return d, err
-		}
-	}
-	return t.TenantKey(ctx, name)
-}
-
-// rewrapRelatives moves the keys that share a tenant's own master key: its forks', and those of the name's earlier tenants, which
-// old backups need. It comes before the tenant's own changes, so that a second try knows which master key that was.
-func (t *Tenants) rewrapRelatives(ctx context.Context, of keys.Record, master string) error {
-	if !of.Own {
-		return nil
-	}
-	names, err := t.forksOf(ctx, of.TenantName())
-	if err != nil {
-		return err
-	}
-	all, err := parallel.TryMap(ctx, keysAtOnce, append(names, of.TenantName()), t.keysOf)
-	behind := func(r keys.Record) bool { return r.Own && kms.Same(r.KMS, of.KMS) }
-	relatives := slices.DeleteFunc(slices.Concat(all...), func(r keys.Record) bool {
-		return r.Name == of.Name || !behind(r) && !kms.Same(r.KMS, master) // an earlier try may have moved one, and not noted that
-	})
-	if err != nil || len(relatives) == 0 {
-		return err
-	}
-	err = parallel.Try(ctx, keysAtOnce, relatives, func(ctx context.Context, r keys.Record) error {
-		if !behind(r) {
-			return nil
-		}
-		err := t.Fleet.Ring.Rewrap(ctx, r, t.Fleet.Ring.WrappingOf(r.Group, master), nil)
-		if errors.Is(err, kms.ErrRetired) || errors.Is(err, kms.ErrWrong) { // the earlier master key no longer opens it either
-			return nil
-		}
-		return err
-	})
-	return cmp.Or(err, t.noteKeyChange(ctx, ""))
-}
-
-// prepareMaster comes before a tenant gets its own master key. If that is the cluster's first, workers begin to encrypt their temporary files.
-func (t *Tenants) prepareMaster(ctx context.Context, master string) error {
-	if err := t.checkMaster(ctx, master); err != nil {
-		return err
-	}
-	if t.Record().Encrypts() {
-		return nil
-	}
-	return t.noteKeyChange(ctx, storage.RecordName)
-}
-
 // noteKeyChange outlasts its caller, since the change may have been made.
 func (t *Tenants) noteKeyChange(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storageWait)
@@ -283,7 +199,7 @@ func (t *Tenants) storeKeyChange(ctx context.Context, name string) error {
 // ListKeys returns a page of the records of wrapped keys, for their backup: of all tenants, or of those that have had one name.
 // It settles those of one name, which a [keys.Warning] may be about.
 func (t *Tenants) ListKeys(ctx context.Context, tenant, after string) (api.StoredList, error) {
-	q := storage.Query{Prefix: storage.KeyPrefix, After: after, Limit: maxPage}
+	q := storage.Query{Prefix: storage.KeyPrefix, After: after, Limit: maxPage, KeepUnreadable: true}
 	if tenant != "" {
 		if err := CheckName(tenant); err != nil {
 			return api.StoredList{}, err
@@ -295,7 +211,7 @@ func (t *Tenants) ListKeys(ctx context.Context, tenant, after string) (api.Store
 		for page, err := range storage.Pages(ctx, t.Storage, q) {
 			if err == nil && len(page.Entries) > 0 {
 				list.Names, err = parallel.TryMap(ctx, keysAtOnce, page.Entries, func(ctx context.Context, e storage.Entry) (_ api.Stored, err error) {
-					if tenant != "" && !e.Head.Deleted {
+					if tenant != "" && !e.Head.Deleted && !e.Unreadable {
 						e.Head, err = storage.SettledHead(ctx, t.Storage, e.Name)
 					}
 					return api.Stored{Name: e.Name, Head: e.Head.Append(nil)}, err
