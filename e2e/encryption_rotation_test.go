@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -181,4 +183,110 @@ func TestTheStatusWaitsForAWorkerThatHasMissedTheOrder(t *testing.T) {
 	s.awaitGroup("default", `didn't answer.*: worker-1\. Remove any that is gone for good\.$`)
 	s.must(s.Restart(t.Context()))
 	s.awaitGroup("default", `master\. No plain copy is left in the cluster\.$`)
+}
+
+// awaitEarlierKey waits until the status says something of an earlier master key.
+func (s vaultSite) awaitEarlierKey(master, words string) {
+	s.t.Helper()
+	s.eventually(words, func() bool {
+		return slices.ContainsFunc(bodyOf[api.Status](s.admin("GET /v1/status", "")).EarlierKeys, func(e api.EarlierKey) bool {
+			return e.KMS == master && strings.Contains(e.Summary, words) && e.Free == strings.Contains(words, "free")
+		})
+	})
+}
+
+func TestTheStatusCallsAMasterKeyFreeOnlyOnceDeletedTenantsAndTheBackupHaveLeftIt(t *testing.T) {
+	s := startFileSite(t)
+	place := t.TempDir()
+	first, destroy := s.masterFile()
+	next, _ := s.masterFile()
+	for _, name := range []string{"acme", "acme-2019"} {
+		s.sql(s.create(name, ""), "CREATE TABLE t(v)").gives("")
+		s.cli.Prints("", "tenant key set", name, first)
+		s.cli.Prints("", "tag create closed --keep 10y --tenant", name)
+	}
+	s.cli.Prints("", "tenant delete acme-2019")
+	s.cli.Prints("", "tenant key set acme", next)
+	s.backUp(place, "--keys", t.TempDir())
+	s.awaitEarlierKey(first, "Among their tenants: acme-2019.")
+	path := strings.TrimPrefix(first, "file://")
+	s.must(os.Rename(path, path+".disabled"))
+	s.cli.Fails("acme-2019", "backup check --pages", place)
+	s.must(os.Rename(path+".disabled", path))
+
+	s.cli.Prints("", "tenant key set acme-2019", next)
+	s.awaitEarlierKey(first, "may still need it")
+	s.backUp(place)
+	s.awaitEarlierKey(first, "is free")
+	destroy()
+	s.cli.Prints("is sound", "backup check --pages", place)
+	s.cli.Prints("", "backup export", place, "acme-2019@closed", "closed.db")
+}
+
+func TestACopyFromABackupThatIsBehindARotationGetsThePresentMasterKey(t *testing.T) {
+	s := startFileSite(t)
+	place := t.TempDir()
+	first, _ := s.masterFile()
+	next, _ := s.masterFile()
+	s.cli.Prints("", "group encrypt books --kms", first)
+	s.cli.Prints("", "tenant create acme --group books")
+	s.backUp(place, "--keys", t.TempDir())
+	s.cli.Prints("", "group encrypt books --kms", next)
+	s.awaitEarlierKey(first, "may still need it")
+	s.cli.Prints("", "backup restore", place, "acme", "--as", "copy", "--group", "default")
+	s.cli.Prints(regexp.QuoteMeta(next), "tenant key show copy")
+
+	s.cli.Prints("", "tenant shred acme") // so that only the backup knows of a master key
+	s.cli.Fails("may be destroyed, so no key is put under it", "backup restore", place, "acme", "--as", "late", "--group", "default")
+}
+
+func TestARestoreWaitsForTheKeysPlaceAndFindsForksWithoutTheirNotes(t *testing.T) {
+	s := startFileSite(t)
+	place, keyPlace := t.TempDir(), filepath.Join(t.TempDir(), "keys")
+	first, _ := s.masterFile()
+	second, _ := s.masterFile()
+	s.sql(s.create("acme", ""), "CREATE TABLE t(v)").gives("")
+	s.cli.Prints("", "tenant key set acme", first)
+	s.cli.Prints("", "tenant fork acme copy")
+	s.cli.Prints("", "tenant fork acme gone")
+	s.cli.Prints("", "tenant delete gone")
+	s.backUp(place, "--keys", keyPlace)
+	s.Kill()
+	notes, _ := filepath.Glob(filepath.Join(keyPlace, "keys/*/acme/fork-copy.*"))
+	s.must(os.Remove(notes[0])) // which a continuous backup copies only once an hour
+	s.must(os.Rename(keyPlace, keyPlace+"-volume"))
+	s.must(os.Mkdir(keyPlace, 0o700))
+
+	next := fileSite(t)
+	restore, admin := devtest.StartRestore(t, next.cli.Env, place)
+	if err := restore.Wait(); err == nil {
+		t.Fatal("the restore needed no keys")
+	}
+	s.must(os.Remove(keyPlace))
+	s.must(os.Rename(keyPlace+"-volume", keyPlace))
+	next.cli.Env = append(next.cli.Env, "PADDOCK_TOKEN="+admin)
+	next.cli.Prints("", "backup restore-cluster", place)
+	next.cli.Prints("", "tenant key set acme", second)
+	next.cli.Prints(regexp.QuoteMeta(second), "tenant key show copy")
+	next.cli.Prints(`Keys destroyed: 1\.`, "tenant shred gone --left-behind")
+}
+
+func TestARestoreCanGiveUpTheKeysPlace(t *testing.T) {
+	s := startFileSite(t)
+	place, keyPlace := t.TempDir(), t.TempDir()
+	master, _ := s.masterFile()
+	s.sql(s.create("plain", ""), "CREATE TABLE t(v)").gives("")
+	s.cli.Prints("", "group encrypt books --kms", master)
+	s.backUp(place, "--keys", keyPlace)
+	s.Kill()
+	s.must(os.RemoveAll(keyPlace))
+	s.must(os.Mkdir(keyPlace, 0o700))
+
+	next := fileSite(t)
+	restore, admin := devtest.StartRestore(t, next.cli.Env, place)
+	if err := restore.Wait(); err == nil {
+		t.Fatal("the restore missed no keys")
+	}
+	next.cli.Env = append(next.cli.Env, "PADDOCK_TOKEN="+admin)
+	next.cli.Prints("", "backup restore-cluster", place, "--without", ".key.all")
 }

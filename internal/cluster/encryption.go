@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"paddock/api"
+	"paddock/internal/base/level"
 )
 
 // Encryption is the order to encrypt one group's tenants, and how far that has come. It stays if the group is deleted,
@@ -125,10 +126,27 @@ func (r *Record) sweepAfresh() {
 	for group, e := range r.Encryption {
 		r.Encryption[group] = e.Unswept()
 	}
-	r.EarlierKeys = slices.Clone(r.EarlierKeys)
+	r.EarlierKeys, r.Untouched = slices.Clone(r.EarlierKeys), nil
 	for i := range r.EarlierKeys {
 		r.EarlierKeys[i].KeyCount = KeyCount{}
 	}
+}
+
+// NoteNewGroup comes with a group's creation. Disks may have rows of a deleted one of that name.
+func (r *Record) NoteNewGroup(group string) {
+	if level.Has(level.Fifth) && r.SpentRevision == 0 {
+		r.Untouched = append(r.Untouched, group)
+	}
+}
+
+// Touch comes before a group's first tenant is stored.
+func (r *Record) Touch(group string) {
+	r.Untouched = slices.DeleteFunc(slices.Clone(r.Untouched), func(other string) bool { return other == group })
+}
+
+// MayHaveHadTenants says whether any disk may have rows of a group's.
+func (r *Record) MayHaveHadTenants(group string) bool {
+	return !r.Blank() && !slices.Contains(r.Untouched, group)
 }
 
 // Encrypts says whether any tenant may have a key. A change is noted before the first is made.

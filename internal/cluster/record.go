@@ -62,6 +62,8 @@ type Record struct {
 	Encryption map[string]Encryption `json:"encryption,omitempty"` // by the stored names of groups
 	KeyChanges KeyChanges            `json:"key_changes,omitzero"`
 	KeyBackups []api.KeyBackup       `json:"key_backups,omitempty"`
+	// Untouched has the groups that have never had a tenant, from level 5.
+	Untouched []string `json:"untouched_groups,omitempty"`
 	// EarlierKeys has the latest last. Release 0.6.0 passes it on, but doesn't heed it.
 	EarlierKeys []EarlierKey `json:"earlier_keys,omitempty"`
 

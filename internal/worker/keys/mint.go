@@ -2,11 +2,13 @@ package keys
 
 import (
 	"context"
+	"slices"
 
 	"paddock/api"
 	"paddock/internal/base/crypt"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/level"
+	"paddock/internal/cluster"
 	"paddock/internal/storage"
 	"paddock/internal/worker/keys/kms"
 	"paddock/internal/worker/tenant/provision"
@@ -94,6 +96,11 @@ func (r *Ring) ForNew(ctx context.Context, name string, head lease.Head, from pr
 	its, err := settings.Read(head.Settings)
 	if err != nil {
 		return crypt.KeyID{}, err
+	}
+	if slices.Contains(r.cfg.Records.Current().Untouched, its.Group) {
+		if _, err := r.cfg.Records.Update(ctx, func(record *cluster.Record) error { record.Touch(its.Group); return nil }); err != nil {
+			return crypt.KeyID{}, err
+		}
 	}
 	key, err := r.Mint(ctx, name, head.Tenant, Origin{Group: its.Group, KMS: from.KMS, From: from.Tenant, FromKey: from.Key, Converted: from.Tenant != ""})
 	return key.ID(), err

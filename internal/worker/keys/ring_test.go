@@ -143,7 +143,7 @@ func TestEightThousandFailoversCallNoKeyService(t *testing.T) {
 	minting := w.aws.Calls()
 	for i := range all {
 		all[i] = cmp.Or(all[i], crypt.NewKey())
-		writer.keep(all[i], Record{Name: NameOf(fmt.Sprint("t", i), all[i].ID()), At: w.now.Add(time.Hour), Wrapping: Wrapping{KMS: w.master("first")}}, 0)
+		writer.keep(all[i], Record{Name: NameOf(fmt.Sprint("t", i), all[i].ID()), At: w.now.Add(time.Hour), Wrapped: []byte("unused"), Wrapping: Wrapping{KMS: w.master("first")}}, 0)
 		writer.Give(all[i], members)
 	}
 	for w.ring("standby").Held(all[len(all)-1].ID()) == nil {
@@ -368,7 +368,7 @@ func TestAnOpenTenantsKeyIsStoredAgainAfterALoss(t *testing.T) {
 
 func FuzzAnswer(f *testing.F) {
 	giver, key := New(Config{}), crypt.NewKey()
-	giver.held[key.ID()] = &held{key: key, record: Record{Name: NameOf("acme", key.ID())}}
+	giver.held[key.ID()] = &held{key: key, record: Record{Name: NameOf("acme", key.ID()), Wrapped: []byte("unused")}}
 	f.Add(giver.message([]crypt.KeyID{key.ID()}, []crypt.KeyID{{1}}))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		r := New(Config{})

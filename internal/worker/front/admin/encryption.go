@@ -69,7 +69,7 @@ func (t *Tenants) EncryptGroup(ctx context.Context, name string, master api.Mast
 	if err := t.Fleet.update(ctx, func(r *cluster.Record) error {
 		g, now := r.Encryption[group], t.Pages.Clock().Now().UTC()
 		if g.KMS == "" {
-			g.Since, g.HadPlain = now, !r.Blank() // disks may have rows of a tenant that storage no longer has
+			g.Since, g.HadPlain = now, r.MayHaveHadTenants(group) // disks may have rows of a tenant that storage no longer has
 		}
 		keys.Order(r, group, from.Master, to, now)
 		if r.Encryption == nil {

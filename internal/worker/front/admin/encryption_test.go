@@ -129,3 +129,19 @@ func TestAKeysBackupHearsOfAChangeWhoseCommandHasFailed(t *testing.T) {
 		t.Errorf("the backup is told of %q, and the status has %+v", names, keyBackups(tenants.Record()))
 	}
 }
+
+func TestTheStatusWaitsForDisksToForgetATenantThatWentBeforeTheOrder(t *testing.T) {
+	stored := memory.New()
+	tenants, must := keyedTenants(t, stored)
+	path, records := filepath.Join(t.TempDir(), "master"), tenants.Fleet.Records
+	must(os.WriteFile(path, []byte(rand.Text()+rand.Text()), 0o600))
+	_, err := records.MarkUsed(t.Context())
+	must(err)
+	_, err = tenants.EncryptGroup(t.Context(), "", api.MasterKey{KMS: "file://" + path})
+	must(err)
+	_, err = (&keys.Sweeper{Ring: tenants.Fleet.Ring, Files: stored, Unready: tenants.Fleet.Unready}).Sweep(t.Context())
+	must(err)
+	if said := describeEncryption(records.Current(), "", time.Now()).Summary; !strings.Contains(said, "workers' disks will have none from") {
+		t.Error(said)
+	}
+}

@@ -231,6 +231,7 @@ func (f *Fleet) CreateGroup(ctx context.Context, name string, how api.CreateGrou
 			}
 		}
 		(&Plan{Group: group, Revision: r.SpentRevision + 1}).storeIn(r)
+		r.NoteNewGroup(group)
 		return checkRoom(r)
 	})
 	if err != nil {
