@@ -243,6 +243,7 @@ func TestACopyFromABackupThatIsBehindARotationGetsThePresentMasterKey(t *testing
 func TestARestoreWaitsForTheKeysPlaceAndFindsForksWithoutTheirNotes(t *testing.T) {
 	s := startFileSite(t)
 	place, keyPlace := t.TempDir(), filepath.Join(t.TempDir(), "keys")
+	s.must(os.Mkdir(keyPlace, 0o700))
 	first, _ := s.masterFile()
 	second, _ := s.masterFile()
 	s.sql(s.create("acme", ""), "CREATE TABLE t(v)").gives("")

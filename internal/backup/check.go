@@ -27,7 +27,7 @@ type Problem struct {
 }
 
 // Check reads every file of the snapshot, compares it with its checksum, and judges each copy as a run does.
-// With pages it also puts together each tenant's every page, as a restore would. Only that needs the key services.
+// With pages it also puts together each tenant's every page, as a restore would, and unwraps the deleted tenants' keys. Only that needs the key services.
 // It passes over the tenants that have been shredded.
 func (r *Reader) Check(ctx context.Context, pages bool) ([]Problem, error) {
 	auditor := newAuditor(r.place)
@@ -63,6 +63,9 @@ func (r *Reader) Check(ctx context.Context, pages bool) ([]Problem, error) {
 				}
 				return err
 			})
+		}
+		if err == nil && pages && key.Live() && !lease.ValidName(e.Name) { // a deleted tenant's tags have been judged, but need its key too
+			_, err = r.keys.Key(ctx, e.Name, key.ID(), nil)
 		}
 		if api.CodeOf(err) == api.Unavailable { // and neither is a key service's
 			giveUp(err)

@@ -247,7 +247,8 @@ func (c keyCopier) clusterLacks(ctx context.Context, name string) (bool, error) 
 }
 
 // compare copies what the place lacks of the keys of one name, or of all, and takes each that the cluster has out of held.
-// Only a shred deletes one that the cluster lacks. It returns those that it has spared a shred.
+// Only a shred deletes one that the cluster lacks. It returns the place's records of the keys that it has spared a shred,
+// that are damaged in the cluster, or that have gone back there to another master key.
 func (c keyCopier) compare(ctx context.Context, p keyPlace, tenant string, held map[uint64]uint64) (spared []keys.Record, _ error) {
 	var copying errgroup.Group
 	copying.SetLimit(namesAtOnce)
@@ -272,8 +273,10 @@ func (c keyCopier) compare(ctx context.Context, p keyPlace, tenant string, held 
 				if err == nil && r.Shredded {
 					needed, err = c.stillNeeded(ctx, p, r)
 				}
-				if err == nil && !needed.Live() {
-					err = p.keep(ctx, r)
+				if damaged := r.Name == ""; damaged || err == nil && !needed.Live() {
+					if needed, err = p.keepOrFind(ctx, stored); needed.KMS == r.KMS {
+						needed = keys.Record{}
+					}
 				}
 				mu.Lock()
 				defer mu.Unlock()
@@ -287,17 +290,9 @@ func (c keyCopier) compare(ctx context.Context, p keyPlace, tenant string, held 
 	}
 }
 
-// afterRun compares all keys after a full pass, and otherwise those that have changed since the last run.
-func (c keyCopier) afterRun(ctx context.Context, full bool, every time.Duration) error {
-	var last api.KeyBackup
-	p, unopened := c.open(ctx)
-	if !full && unopened == nil && load(ctx, p, keysCopiedKey, &last) != nil {
-		last = api.KeyBackup{}
-	}
-	note, err := c.catchUp(ctx, last)
-	if err == nil && unopened == nil && !note.Equal(last) {
-		err = save(ctx, p, keysCopiedKey, note)
-	}
+// afterRun compares all keys.
+func (c keyCopier) afterRun(ctx context.Context, every time.Duration) error {
+	note, err := c.catchUp(ctx, api.KeyBackup{})
 	if err != nil {
 		return err
 	}

@@ -28,7 +28,6 @@ import (
 const (
 	keyPlaceKey    = "key-place" // in the data's place: where that is
 	keyOwnerKey    = "cluster"
-	keysCopiedKey  = "copied" // how far the last run came
 	keysFolder     = "keys"
 	shreddedFolder = "shredded"
 	keyFolders     = 256
@@ -166,7 +165,11 @@ func parseKey(stored api.Stored) (keys.Record, error) {
 	if _, _, valid := keys.Split(stored.Name); !valid || in.Close() != nil {
 		return keys.Record{}, fmt.Errorf("%.200q %w", stored.Name, errDamaged)
 	}
-	return keys.Parse(stored.Name, head)
+	r, err := keys.Parse(stored.Name, head)
+	if err != nil {
+		return keys.Record{}, fmt.Errorf("%s %w: %w", stored.Name, errDamaged, err)
+	}
+	return r, nil
 }
 
 // find returns [fs.ErrNotExist] if the place has neither the key, nor word that it was shredded.
@@ -194,6 +197,29 @@ var errRevived = errors.New("was shredded, but the cluster has it again, since s
 
 // keep makes the place have a record, unless it has a later one. It erases the earlier, and never brings back a shredded key.
 func (p keyPlace) keep(ctx context.Context, r keys.Record) error {
+	if err := p.keepLatest(ctx, r); !errors.Is(err, errHasLater) {
+		return err
+	}
+	return nil
+}
+
+// keepOrFind is keep for what the cluster gives. If that is damaged, or the place has a later record, it returns any that the place has.
+func (p keyPlace) keepOrFind(ctx context.Context, stored api.Stored) (keys.Record, error) {
+	if r, damage := parseKey(stored); damage == nil {
+		if err := p.keepLatest(ctx, r); !errors.Is(err, errHasLater) {
+			return keys.Record{}, err
+		}
+	}
+	r, err := p.find(ctx, stored.Name)
+	if errors.Is(err, errDamaged) || errors.Is(err, fs.ErrNotExist) { // a run misses the tenant, and `backup check` reports it
+		return keys.Record{}, nil
+	}
+	return r, err
+}
+
+var errHasLater = errors.New("the place has a later record")
+
+func (p keyPlace) keepLatest(ctx context.Context, r keys.Record) error {
 	objects, err := p.objects(ctx, r.Name)
 	if err != nil {
 		return err
@@ -206,7 +232,7 @@ func (p keyPlace) keep(ctx context.Context, r keys.Record) error {
 	}
 	whole := slices.DeleteFunc(slices.Clone(objects), isPartial)
 	if len(whole) > 0 && whole[len(whole)-1] > objectOf(r) {
-		return nil
+		return errHasLater
 	}
 	if _, err := p.read(ctx, r.Name, objectOf(r)); err != nil {
 		if err := p.put(ctx, r); err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"paddock/api"
 	"paddock/internal/base/crypt"
 	"paddock/internal/worker/keys"
 )
@@ -59,4 +60,24 @@ func TestTheKeysPlaceHasTheLatestOfEachKeyAndNothingOfAShreddedOne(t *testing.T)
 			rt.Fatalf("it lists %v of %v", listed, want)
 		}
 	})
+}
+
+func TestThePlaceTellsOfAKeyThatIsDamagedInTheClusterOrHasGoneBack(t *testing.T) {
+	place, err := OpenPlace(t.Context(), t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	p, name := keyPlace{place}, keys.NameOf("acme", crypt.KeyID{1})
+	under := func(master string, at int64) api.Stored {
+		r := keys.Record{Name: name, At: time.Unix(at, 0), Wrapping: keys.Wrapping{KMS: master}, Wrapped: []byte(master)}
+		return api.Stored{Name: name, Head: r.Head().Append(nil)}
+	}
+	for i, step := range []struct {
+		stored api.Stored
+		want   string
+	}{{api.Stored{Name: name}, ""}, {under("later", 2), ""}, {under("earlier", 1), "later"}, {api.Stored{Name: name}, "later"}} {
+		if r, err := p.keepOrFind(t.Context(), step.stored); err != nil || r.KMS != step.want {
+			t.Errorf("step %d gave %+v, %v", i, r, err)
+		}
+	}
 }

@@ -132,7 +132,7 @@ func (r *Record) sweepAfresh() {
 	}
 }
 
-// NoteNewGroup comes with a group's creation. Disks may have rows of a deleted one of that name.
+// NoteNewGroup comes with a group's creation. Once any has been deleted, disks may have rows of an earlier one of that name.
 func (r *Record) NoteNewGroup(group string) {
 	if level.Has(level.Fifth) && r.SpentRevision == 0 {
 		r.Untouched = append(r.Untouched, group)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"os"
@@ -132,4 +133,20 @@ func TestADrainedStoreSaysSoOnlyOnceItsDiskHasNothing(t *testing.T) {
 	r.await("f to be vacated", func() bool { return r.report("f").Vacated })
 	r.awaitUp()
 	wantErased("d")
+}
+
+func TestAStoreThatHasMissedATombstoneIsNamed(t *testing.T) {
+	r := withGroups(t, 0, first)
+	s := r.plantSecrets("acme", first)
+	r.stop(first[1])
+	must(t, r.Publish(t.Context(), s.keyName(), keyHead(2, "")))
+	r.await("only the stopped store to be named", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		defer cancel()
+		return slices.Equal(r.WithoutTombstone(ctx, s.keyName()), first[1:2])
+	})
+	r.start(first[1])
+	if lacking := r.WithoutTombstone(t.Context(), s.keyName()); len(lacking) > 0 {
+		t.Errorf("once it is back: %q", lacking)
+	}
 }

@@ -129,7 +129,7 @@ func (b Bucket) Erase(ctx context.Context, key, prefix string) error {
 	if err := b.s.unlink(ctx, key); err != nil {
 		return err
 	}
-	return b.s.eraseDeleted(ctx, prefix)
+	return b.s.eraseAnyDeleted(ctx, prefix)
 }
 
 // A Tier is what an object's storage class says about reading it.

@@ -97,7 +97,10 @@ func (s *Storage) probe(ctx context.Context) error {
 	if _, err := s.put(ctx, key, nil, condition{match: &etag}); err != nil {
 		return fmt.Errorf("a write whose condition holds: %w", err)
 	}
-	return s.delete(ctx, key)
+	if err := s.unlink(ctx, key); err != nil {
+		return err
+	}
+	return s.eraseAnyDeleted(ctx, key) // which finds out whether the bucket keeps versions
 }
 
 // TryUpload sends data as if it were a file, and deletes it again in the background.

@@ -19,8 +19,24 @@ func (s *Storage) eraseDeleted(ctx context.Context, prefix string) error {
 	if !s.versioned.Load() {
 		return nil
 	}
+	return s.eraseAnyDeleted(ctx, prefix)
+}
+
+// eraseAnyDeleted is eraseDeleted even if no reply has shown that the bucket keeps versions. With versioning suspended, none may.
+func (s *Storage) eraseAnyDeleted(ctx context.Context, prefix string) error {
 	contents, markers, err := s.deletedVersions(ctx, prefix)
+	if len(markers) > 0 {
+		s.versioned.Store(true)
+	}
+	if !s.versioned.Load() && showsNoVersions(err) {
+		return nil
+	}
 	return s.eraseVersions(ctx, err, contents, markers) // in this order, so that nothing shows again
+}
+
+// showsNoVersions says whether a listing of versions is refused, as it may be for a bucket that has never had any.
+func showsNoVersions(err error) bool {
+	return code(err) == "AccessDenied" || code(err) == "NotImplemented"
 }
 
 // eraseVersions goes through the lists in turn, unless it is given the error of their listing.
@@ -83,7 +99,7 @@ func (s *Storage) eraseEarlier(ctx context.Context, key string) error {
 	if err := s.retry(ctx, 0, func(ctx context.Context) (err error) {
 		present, err = s.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: s.bucket, Key: s.key(key)})
 		return err
-	}); err != nil || present.VersionId == nil {
+	}); err != nil {
 		return err
 	}
 	var earlier []version
@@ -94,5 +110,8 @@ func (s *Storage) eraseEarlier(ctx context.Context, key string) error {
 			}
 		}
 	})
+	if present.VersionId == nil && !s.versioned.Load() && showsNoVersions(err) {
+		return nil
+	}
 	return s.eraseVersions(ctx, err, earlier)
 }

@@ -2,6 +2,9 @@ package s3
 
 import (
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"slices"
 	"testing"
 
@@ -63,6 +66,31 @@ func testVersioning(t *testing.T, server string) {
 	must(t, Bucket{s}.Erase(ctx, "keys/t/1.0", "keys/t/1."))
 	if stored, copied := versionsOf(headsFolder+storage.KeyPrefix), versionsOf("keys/"); stored != 1 || copied != 0 {
 		t.Errorf("storage has %d versions of a shredded key's head, and its backup %d", stored, copied)
+	}
+
+	// With versioning suspended, some servers' replies don't show that there are versions.
+	must(t, Bucket{s}.Put(ctx, "keys/t/2.0", []byte("wrapped")))
+	must(t, s.Publish(ctx, storage.KeyPrefix+"t.2", storagetest.Head(1, 1)))
+	target, _ := url.Parse(server)
+	relay := &httputil.ReverseProxy{
+		Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(target); r.Out.Host = r.In.Host },
+		ModifyResponse: func(r *http.Response) error {
+			r.Header.Del("X-Amz-Version-Id")
+			r.Header.Del("X-Amz-Delete-Marker")
+			return nil
+		},
+	}
+	silent := httptest.NewServer(relay)
+	defer silent.Close()
+	suspended, shredded := open(t, silent.URL, "versions"), storagetest.Head(1, 2)
+	shredded.Deleted = true
+	must(t, suspended.Publish(ctx, storage.KeyPrefix+"t.2", shredded))
+	must(t, suspended.DeleteFiles(ctx, "t", 1, []string{"kept"}))
+	wantVersions()
+	suspended.versioned.Store(false)
+	must(t, Bucket{suspended}.Erase(ctx, "keys/t/2.0", "keys/t/2."))
+	if stored, copied := versionsOf(headsFolder+storage.KeyPrefix+"t.2"), versionsOf("keys/"); stored != 1 || copied != 0 {
+		t.Errorf("behind silent replies, storage has %d versions of a shredded key's head, and its backup %d", stored, copied)
 	}
 
 	names := []string{"a", "a-b", "a-b-c", "a-b-d", "a-c", "a0", "b", "b-a", "c-d"}

@@ -10,6 +10,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/crypt"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/parallel"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
 	"paddock/internal/worker/keys"
@@ -20,6 +21,9 @@ import (
 
 // shredTime is how long the stores take to erase a head's earlier versions, and workers to drop a key.
 const shredTime = time.Minute
+
+// tombstoneWait is how long the slowest store is given to show that it has a shred.
+const tombstoneWait = 2 * time.Second
 
 // Shred purges every tenant that has the name or had it, and destroys their keys. So no copy of them can be read, in any backup.
 // Run again, it finishes what was cut short.
@@ -55,7 +59,7 @@ func (t *Tenants) Shred(ctx context.Context, name string, how api.Shred) (done a
 		done.Forks, err = t.forksOf(ctx, name)
 	}
 	if err == nil {
-		err = t.reportShred(ctx, &done)
+		err = t.reportShred(ctx, &done, doomed)
 	}
 	if err != nil {
 		return done, api.Errorf(api.OutcomeUnknown, "%s is purged, but its keys may not all be destroyed, so shred it again: %v", name, err)
@@ -200,7 +204,7 @@ func (t *Tenants) forksOf(ctx context.Context, name string) (forks []string, _ e
 }
 
 // reportShred says who may still have a key, and until when.
-func (t *Tenants) reportShred(ctx context.Context, done *api.Shredded) (err error) {
+func (t *Tenants) reportShred(ctx context.Context, done *api.Shredded, doomed []keys.Record) (err error) {
 	listing, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
 	if done.Silent, err = t.Fleet.announceToAll(listing); err != nil {
@@ -210,6 +214,14 @@ func (t *Tenants) reportShred(ctx context.Context, done *api.Shredded) (err erro
 		if m.Role == cluster.Store && !m.Up() {
 			done.Silent = append(done.Silent, m.Name)
 		}
+	}
+	if t.Fleet.Stores != nil {
+		asking, cancel := context.WithTimeout(ctx, tombstoneWait)
+		defer cancel()
+		lacking, _ := parallel.TryMap(ctx, parallel.All, doomed, func(_ context.Context, r keys.Record) ([]string, error) { // none fails
+			return t.Fleet.Stores.WithoutTombstone(asking, r.Name), nil
+		})
+		done.Silent = slices.Compact(slices.Sorted(slices.Values(append(done.Silent, slices.Concat(lacking...)...))))
 	}
 	wait, known := shredTime, len(done.Silent) == 0
 	done.KeyBackups = keyBackups(t.Record())

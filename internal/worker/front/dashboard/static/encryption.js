@@ -17,8 +17,8 @@ function groupBadges({ kms, counted, left, clear_at, rewrapping }) {
 export const groupDetails = (group) => [groupBadges(group), h("p", {}, group.summary), ...(group.kms ? [untried()] : [])];
 
 /** It is empty unless some group is encrypted, or some key has a backup. @param {Status} status */
-export function groupsEncryptionCard({ encryption = [], key_backups = [] }) {
-  if (!encryption.length && !key_backups.length) return "";
+export function groupsEncryptionCard({ encryption = [], key_backups = [], earlier_keys = [] }) {
+  if (!encryption.length && !key_backups.length && !earlier_keys.length) return "";
   const list = table(
     [
       { title: "Group", cell: (group) => groupLink(group.group) },
@@ -32,7 +32,8 @@ export function groupsEncryptionCard({ encryption = [], key_backups = [] }) {
     current ? hint(`The keys' backup at ${where} has every rotation and shred.`) : caution(`The keys' backup at ${where} has yet to follow a change of keys or a shred.`),
     lost?.count ? caution(`It alone has ${lost.count} of the keys, which no rotation reaches. Keep it, and the master keys that paddock status names.`) : "",
   ]);
-  return card("Encryption", list, ...backups, untried());
+  const earlier = earlier_keys.map(({ free, summary }) => (free ? hint(summary) : caution(summary)));
+  return card("Encryption", list, ...backups, ...earlier, untried());
 }
 
 /** @type {(key: KeyCheck) => HTMLElement | undefined} */
