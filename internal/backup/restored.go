@@ -210,7 +210,7 @@ func (v *View) lacksTagsOf(ctx context.Context, later *Snapshot, record *cluster
 // upholdKeys finds the tenants that are plain in the snapshot, and have got a master key of their own since, or have been shredded.
 // Those orders exist only as keys, whose place keeps no history.
 func (v *View) upholdKeys(ctx context.Context, keyed Place, r *restoration) error {
-	viewed, err := viewKeys(ctx, keyed, nil)
+	viewed, err := viewKeys(ctx, keyed, nil, nil)
 	if err != nil || viewed.place.Place == nil {
 		return err
 	}

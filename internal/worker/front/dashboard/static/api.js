@@ -8,7 +8,7 @@
  *   loans?: {lent: number, recalled: number, lost: number}}} ClusterNode
  * @typedef {{what: string, do: string}} Problem
  * @typedef {{redundant: boolean, summary: string, zone_summary: string, problems: Problem[], hints?: Problem[],
- *   encryption?: GroupEncryption[], key_backups?: {where: string, current: boolean, lost?: {count: number}}[]}} Status
+ *   encryption?: GroupEncryption[], key_backups?: {where: string, current: boolean, lost?: {count: number}}[], earlier_keys?: {free: boolean, summary: string}[]}} Status
  * @typedef {{name: string, migrations: number, stuck?: string[], limits: Record<string, number>}} Group
  * @typedef {{group: string, branch?: boolean, expires_at?: string}} Kind
  * @typedef {Kind & {name: string, id: string, state: string, lease: number, writer: string, standbys: string[],
