@@ -169,10 +169,11 @@ func (r *Restore) complete(ctx context.Context, view *View, keyed Place, order *
 	if err != nil {
 		return err
 	}
-	plan, err := view.restoration(ctx, later, slices.Compact(slices.Sorted(slices.Values(append(without, r.without...)))))
+	without = slices.Compact(slices.Sorted(slices.Values(append(without, r.without...))))
+	plan, err := view.restoration(ctx, later, without)
 	r.Earlier = last.ID != r.Snapshot.ID && r.Cut.Tips == nil
 	if err == nil && later.Encrypts() && (r.Earlier || len(r.Snapshot.Missed) > 0) {
-		err = view.upholdKeys(ctx, keyed, &plan)
+		err = view.upholdKeys(ctx, keyed, without, &plan)
 	}
 	if err == nil && later.Encrypts() && r.Earlier && view.lacksTagsOf(ctx, last, later) {
 		plan.record.TagsLeftBefore = time.Now().UTC()

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -209,9 +210,9 @@ func (v *View) lacksTagsOf(ctx context.Context, later *Snapshot, record *cluster
 
 // upholdKeys finds the tenants that are plain in the snapshot, and have got a master key of their own since, or have been shredded.
 // Those orders exist only as keys, whose place keeps no history.
-func (v *View) upholdKeys(ctx context.Context, keyed Place, r *restoration) error {
-	viewed, err := viewKeys(ctx, keyed, nil, nil)
-	if err != nil || viewed.place.Place == nil {
+func (v *View) upholdKeys(ctx context.Context, keyed Place, without []string, r *restoration) error {
+	viewed, err := viewKeys(ctx, keyed, nil, without)
+	if err = cmp.Or(err, viewed.absent); err != nil || viewed.place.Place == nil {
 		return err
 	}
 	byTenant := map[string][]string{}
