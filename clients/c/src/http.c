@@ -140,6 +140,7 @@ static CURLcode send_all(struct http *h, const char *bytes, size_t size, struct 
     return rc;
 }
 
+// The type of the content tells the server of the key, in case a gateway drops that header.
 // With a reading of the clock, the writer can answer a transaction's statements without asking a
 // standby.
 static char *encode(const struct http *h, const struct post *p, size_t *size) {
@@ -147,7 +148,7 @@ static char *encode(const struct http *h, const struct post *p, size_t *size) {
     sqlite3_str_appendf(s,
                         "POST /db/%s/%s HTTP/1.1\r\nHost: %s\r\nUser-Agent: paddock-sqlite\r\n"
                         "Authorization: Bearer %s\r\nIdempotency-Key: %s\r\nPaddock-Stamp: %lld\r\n"
-                        "Content-Type: application/json\r\nContent-Length: %llu\r\n",
+                        "Content-Type: application/json; paddock=keyed\r\nContent-Length: %llu\r\n",
                         h->name->tenant, p->path, h->name->host, h->name->token, p->key,
                         p->stamp_ms, (unsigned long long)p->size);
     if (*machine) {

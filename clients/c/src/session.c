@@ -348,11 +348,12 @@ static int run(struct session *s, const struct request *r, const struct control 
                struct answer *a, struct failure *f) {
     struct transaction *t = &s->transaction;
     struct scanner sql = {r->sql, strlen(r->sql)};
-    bool writes = sql_writes(sql, r->kind) || (t->begin && strcmp(t->begin, "BEGIN") != 0);
+    bool takes_turn = t->begin && strcmp(t->begin, "BEGIN") != 0;
+    bool writes = takes_turn || sql_writes(sql, r->kind);
     int rc = writes || (t->wrote && transaction_commits(t, c)) ? turn_await(&s->turn, &s->http) : 0;
     if (rc) {
         fail(f, rc, "%s", sqlite3_errstr(rc));
-        if (t->wrote) settle(s, r, c, (struct verdict){0}, f);
+        if (t->wrote || takes_turn) settle(s, r, c, (struct verdict){0}, f);
         return f->code;
     }
 
