@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"paddock/internal/base/rights"
+	"paddock/internal/worker/engine"
 )
 
 func TestAPragmaThatFailedHasNoEffectWhenItsTransactionRunsAgain(t *testing.T) {
@@ -109,4 +110,31 @@ func TestALimitedTokensUpsertsWork(t *testing.T) {
 	s.want(guardedState, "1:5,2:8,3:9,2:100,1:100,2:10,2,103,ok")
 	s.script("PRAGMA recursive_triggers = ON")
 	equal(t, strings.HasSuffix(s.run(`REPLACE INTO posted VALUES (1, 0)`).told(), "posted"), true)
+}
+
+func TestALimitedTokenCannotChangeAKeyByAnotherName(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), `CREATE TABLE posted(id INTEGER PRIMARY KEY, memo); CREATE TABLE plain(id INTEGER PRIMARY KEY);
+		INSERT INTO posted VALUES (1, ''); INSERT INTO plain VALUES (1);
+		CREATE TRIGGER fixed BEFORE UPDATE OF id ON posted BEGIN SELECT RAISE(ABORT, 'posted'); END`)
+	s := &stream{tn: tn, rights: rights.NoSchema}
+	for _, sql := range []string{`UPDATE posted SET rowid = 2`, `UPDATE posted SET (memo, "OID") = ('', 2)`, `INSERT INTO posted VALUES (1, '') ON CONFLICT DO UPDATE SET _rowid_ = 2`} {
+		s.want(sql, "SQLITE_CONSTRAINT")
+	}
+	s.script(`UPDATE plain SET rowid = 2; UPDATE posted SET memo = 'paid' WHERE rowid = 1`)
+	s.want(`SELECT * FROM posted, plain`, "1,paid,2")
+}
+
+func TestAQueryWithAQuotedStringRunsAgainAsItFirstDid(t *testing.T) {
+	t.Parallel()
+	for _, begin := range []string{"BEGIN", "BEGIN CONCURRENT"} {
+		tn := newTenant(t, newEngine(t), `CREATE TABLE job(state); CREATE TABLE other(n); INSERT INTO job VALUES ('new')`)
+		tn.SetLimits(engine.Limits{QuotedStrings: true})
+		s := tn.stream().script(begin)
+		s.want(`SELECT count(*) FROM job WHERE state = "new"`, "1")
+		tn.stream().want(`INSERT INTO other VALUES (1)`, "")
+		s.want(`INSERT INTO job VALUES ('done')`, "")
+		s.want(`INSERT INTO job VALUES ("text")`, "SQLITE_ERROR")
+		s.want(`COMMIT`, "")
+	}
 }

@@ -80,6 +80,9 @@ func (a *attempt) steer(ctx context.Context, order migrate.Order) (api.Migration
 			return call.Answer{}, a.t.override(ctx, a.d, order)
 		})(ctx, a)
 	}
+	if err == nil && (order.Skip != "" || order.Release != nil && order.Release.Has != "") {
+		_, err = a.t.saver.checkpoint(ctx) // a loss of the log would otherwise keep a change by hand, and forget the word on it
+	}
 	if err == nil {
 		err = a.t.migrate(ctx, nil)
 	}

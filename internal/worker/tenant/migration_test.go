@@ -59,6 +59,23 @@ func TestAMigrationIsTakenOnceWhereverTheTenantGoes(t *testing.T) {
 	}
 }
 
+func TestAnOperatorsWordOnMigrationsIsInStorageOnceItIsAnswered(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	orders := map[string]string{"skipped": `{"skip":"cents"}`, "released": `{"release":{"has":"cents"}}`}
+	for name := range orders {
+		f.create(name)
+	}
+	cents := step("cents", "UPDATE t SET n = n * 100")
+	cents.Paused = true
+	f.plan(cents)
+	for name, order := range orders {
+		f.order(name, order)
+		if at := f.workers[0].Progress(f.head(name)); !at.Has(0) {
+			t.Errorf("the head of %s has %+v", name, at)
+		}
+	}
+}
+
 // order has a tenant's writer carry out a migrate.Order, given as JSON.
 func (f *fleet) order(tenant, order string) {
 	must(f.send(request(tenant, call.Migrate, "\x01"+order)))

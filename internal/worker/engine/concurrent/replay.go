@@ -31,7 +31,7 @@ func (t *Transcript) Record(r Runner, step *sqlcall.Step, rows sqlite.Rows) (eff
 	if draw := r.Chance.Draw; draw != nil {
 		first.seed = new(draw.Seed)
 	}
-	first.spares = r.Session.SparesChildren
+	first.spares, first.quoted = r.Session.SparesChildren, r.Conn.BearsQuoted()
 	first.entry.seen, first.entry.wrote, effect, err = r.play(first)
 	first.noteCutOff(err)
 	t.bytes += 8 * first.newRows
@@ -40,6 +40,9 @@ func (t *Transcript) Record(r Runner, step *sqlcall.Step, rows sqlite.Rows) (eff
 
 func (r Runner) play(t *take) (seen, wrote digest, effect sqlcall.Effect, err error) {
 	defer r.Chance.EndStatement()
+	if t.quoted && t.again {
+		defer r.Conn.BearQuoted()()
+	}
 	r.Chance.take, r.Session.SparesChildren = t, t.spares
 	effect, err = r.Conn.Execute(&t.step, t)
 	r.Chance.take = nil

@@ -41,6 +41,7 @@ type entry struct {
 	seen   digest             // a hash of its outcome
 	wrote  digest             // a hash of the rows that it wrote, if it has a subquery
 	spares bool               // no foreign key's action may change a row in it
+	quoted bool               // it may have strings in double quotes
 	cutOff cutOff
 }
 

@@ -29,6 +29,9 @@ func (c *Conn) BearQuoted() (end func()) {
 	return func() { c.bearsQuoted, c.quoting = false, was }
 }
 
+// BearsQuoted says whether [Conn.BearQuoted] applies.
+func (c *Conn) BearsQuoted() bool { return c.bearsQuoted }
+
 // prepare returns the statement for sql, and makes it the running one. The caller calls finish.
 func (c *Conn) prepare(sql []byte) (*stmt, error) {
 	s, err := c.prepareAsAllowed(sql)

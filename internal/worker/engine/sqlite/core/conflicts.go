@@ -3,7 +3,7 @@ package core
 import "fmt"
 
 // A statement's policy on conflicts gets around triggers in two ways. It overrides the policies of their own writes, and
-// REPLACE deletes a row without firing them. Neither holds for a sender who may not change the schema.
+// REPLACE deletes a row without firing them. Neither holds for a sender who may not change the schema, and nor does a third way: see findTriggers.
 
 // SQLite's numbers for the policies.
 const (
@@ -52,4 +52,22 @@ func (m *machine) barSilentDeletions(parse, table, first int32) {
 			m._sqlite3VdbeChangeToNoop(stmt, last)
 		}
 	}
+}
+
+// findTriggers comes before an UPDATE's changes are looked at. A trigger on UPDATE OF goes by their names, and would miss
+// an INTEGER PRIMARY KEY that is set as rowid. So a limited sender's change gets the column's own name.
+func (m *machine) findTriggers(parse, table, event, changes, timing int32) int32 {
+	const itemName = firstItem + 4
+	key := int32(int16(m.get16(table + tableKey)))
+	for i := int32(0); changes != 0 && key >= 0 && i < m.get32(changes) && m.compilesLimited(); i++ {
+		at := changes + itemName + i<<4
+		if name := m.get32(at); name == 0 || m._sqlite3IsRowid(name) == 0 || m._sqlite3ColumnIndex(table, name) >= 0 {
+			continue
+		}
+		if own := m._sqlite3DbStrDup(m.db, m.get32(m.get32(table+tableColumns)+key*columnSize)); own != 0 { // or the compilation fails
+			m._sqlite3DbFree(m.db, m.get32(at))
+			m.set32(at, own)
+		}
+	}
+	return m._sqlite3TriggersExist(parse, table, event, changes, timing)
 }

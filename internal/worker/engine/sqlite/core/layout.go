@@ -50,6 +50,7 @@ const (
 	// Table
 	tableName                        = 0
 	tableColumns                     = 4
+	tableKey                         = 32 // iPKey
 	tableColumnCount                 = 34
 	tableIndexes                     = 8
 	tableRoot                        = 20

@@ -82,6 +82,7 @@ var hooks = map[string]string{
 
 	"_sqlite3AuthRead":                 "authorizeColumn",
 	"_getRowTrigger":                   "compileTrigger",
+	"_sqlite3TriggersExist":            "findTriggers",
 	"_sqlite3FkCheck":                  "checkKeys",
 	"_sqlite3GenerateConstraintChecks": "checkConstraints",
 	"_sqlite3VtabMakeWritable":         "writeVirtualTable",

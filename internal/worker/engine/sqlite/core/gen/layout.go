@@ -130,6 +130,7 @@ var witnesses = []witness{
 	{"_sqlite3GenerateRowDelete", "_sqlite3CodeRowTrigger(v0, v2, $deleteToken, 0, 1"},
 	{"_sqlite3NotPureFunc", "load32(v0+$callStmt) ... load32(v0+$callOp) ... if _ != $opPureFunc ... load32(v0+$callFunction); _ := load32(_+32)"},
 	{"_sqlite3ExprCodeGetColumnOfTable", "store32(v0+$parseSelfTable, v2+1)"},
+	{"_sqlite3ExprCodeGetColumnOfTable", "load16(v1+$tableKey)"},
 	{"_fkScanChildren", "mem[_+24]; _ = _sqlite3VdbeAddOp3(_, $opFkCounter, _, _, 0); if"},
 	{"_sqlite3VdbeExec", "mem[_+1]; if _ != $p4Table { goto _ } ... mem[_+2]; if _&$p5Updates != 0 { goto _ }; _sqlite3VdbePreUpdateHook(_, _, 18"},
 	{"_sqlite3VdbeExec", "load32(v0+$stmtFrame); _ = _; store32(v0+$stmtFrame, $frame); store32($frame+4"},
