@@ -207,6 +207,7 @@ COMMIT;
 			start[:25]:                                           "cut short",
 			start + "INSERT INTO t VALUES(1);":                   "line 5: UNIQUE",
 			start + "ROLLBACK; -- due to errors\n":               "couldn't read all",
+			start + "ROLLBACK;\n":                                "ends with a ROLLBACK",
 			start + "COMMIT;\n.read more.sql\n":                  "command of sqlite3",
 			start + "COMMIT;\nDELETE FROM t":                     "semicolon",
 			start + "COMMIT;\nATTACH 'x' AS x;":                  "not allowed",

@@ -119,10 +119,11 @@ func (s *Shell) dumpTable(ctx context.Context, table, definition string, without
 			return err
 		}
 		rowIDs = slices.DeleteFunc(rowIDs, func(alias string) bool { return withoutRowID || isRowID || strings.EqualFold(alias, name) })
-		const andStored = 3
-		if generated == 0 {
+		const plain, computedAndStored = 0, 3
+		switch generated {
+		case plain:
 			stored = append(stored, sqltext.QuoteName(name))
-		} else if generated == andStored {
+		case computedAndStored:
 			if err := s.checkGenerated(ctx, table, name, expressions[i]); err != nil {
 				return err
 			}

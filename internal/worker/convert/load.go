@@ -23,8 +23,9 @@ import (
 const maxLoadedStatement = 30 * time.Minute
 
 var (
-	errNoCommit = errors.New("it ends inside a transaction: was it cut short?")
-	errNoSQL    = errors.New("it has neither a table nor a transaction: was it cut short?")
+	errNoCommit   = errors.New("it ends inside a transaction: was it cut short?")
+	errRolledBack = errors.New("it ends with a ROLLBACK, which undoes it: did the program that wrote it fail?")
+	errNoSQL      = errors.New("it has neither a table nor a transaction: was it cut short?")
 )
 
 // Load runs a dump on an empty database, as sqlite3 would but only up to the first error, and returns the file's new size.
@@ -72,7 +73,10 @@ func adoptDialect(dump *bufio.Reader, file *fsutil.TempFile, floatDigits int) (s
 	if err != nil && !errors.Is(err, io.EOF) {
 		return "", asBadDump(err)
 	}
-	for s := range sqlscript.Read(bytes.NewReader(opening)) { // the loader reports its errors
+	for s, unreadable := range sqlscript.Read(bytes.NewReader(opening)) {
+		if unreadable != nil { // the loader reports that, unless it comes of the cut
+			break
+		}
 		declared, _ := sqltext.DeclaredDialect([]byte(s.Text))
 		if d, known := sqlitefile.DeclaredBy(declared); known {
 			header, err := headerOf(file)
@@ -121,6 +125,7 @@ type loader struct {
 	dialect   string // as the dump has declared it, if it has
 	gathering bool   // rows that have no transaction, in one of its own
 	began     bool   // the dump has had more than PRAGMAs
+	undone    bool   // the last of those was a ROLLBACK
 }
 
 func (l *loader) load(dump io.Reader) error {
@@ -142,6 +147,8 @@ func (l *loader) load(dump io.Reader) error {
 		return err
 	case l.Conn().InTransaction():
 		return errNoCommit
+	case l.undone:
+		return errRolledBack
 	case !l.began:
 		return errNoSQL
 	}
@@ -159,7 +166,9 @@ func (l *loader) statement(s sqlscript.Statement) error {
 	case s.Unended && kind != sqltext.Commit:
 		return sqlscript.ErrUnended
 	}
-	l.began = l.began || kind != sqltext.Pragma
+	if kind != sqltext.Pragma {
+		l.began, l.undone = true, kind == sqltext.Rollback
+	}
 	l.Allow(maxLoadedStatement)
 	const copies = 4 // that reading a statement makes of it
 	if err := cmp.Or(l.Grow(copies*int64(len(s.Text))), l.Tick(), l.gather(kind == sqltext.Insert)); err != nil {

@@ -213,7 +213,7 @@ func (r *repair) repairTable(d sqlitefile.Dialect, table string, suspects []sqli
 			return nil
 		}
 		tried[suspects[i].Name] = true
-		dropped, err := r.rebuild(d, suspects[i])
+		dropped, err := r.rebuild(suspects[i])
 		if err == nil && dropped {
 			clear(tried) // another key may have its name now
 			err = r.readSchema()
@@ -230,7 +230,7 @@ func (r *repair) repairTable(d sqlitefile.Dialect, table string, suspects []sqli
 }
 
 // rebuild fills an index anew, or else sets it aside if it can.
-func (r *repair) rebuild(d sqlitefile.Dialect, index sqlite.Definition) (dropped bool, _ error) {
+func (r *repair) rebuild(index sqlite.Definition) (dropped bool, _ error) {
 	search := core.IsVirtual(index.Kind, index.SQL)
 	err := r.change(func(run query, _ func() *sqlite.Conn) error {
 		if search {
