@@ -129,6 +129,8 @@ type Import struct {
 	AllowMissing bool
 	// FromBackup, as [HeaderFromBackup], says that the file is a tenant's, so that AllowMissing declares nothing that the tenant hadn't.
 	FromBackup bool
+	// WithKeys says that the file follows the idempotency keys of the name's earlier tenant, as `paddock backup restore` sends them.
+	WithKeys bool
 	// KMS, as ?kms=, encrypts the tenant from the start, under a master key of its own. It needs the admin token.
 	KMS string
 }

@@ -52,6 +52,18 @@ func TestAGatewaysAnswerLeavesACallInDoubt(t *testing.T) {
 	}
 }
 
+func TestACommitInDoubtStaysInDoubtWhenItIsCalledAgain(t *testing.T) {
+	t.Parallel()
+	s := connect(t, time.Nanosecond, startWorker(t, reply(502, "")).URL).Tenant("a").Session()
+	s.baton = "+open"
+	tx := s.tx()
+	for i := range 2 {
+		if err := tx.Commit(t.Context()); !errors.Is(err, ErrOutcomeUnknown) {
+			t.Errorf("call %d gave %v", i, err)
+		}
+	}
+}
+
 func TestAnUnknownOutcomeInsideAnAnswerIsMarkedAndEndsTheSession(t *testing.T) {
 	const unknown = `{"code":"OUTCOME_UNKNOWN","message":"OUTCOME_UNKNOWN: perhaps"}`
 	for result, call := range map[string]func(*Session) error{

@@ -94,6 +94,9 @@ func importQuery(how api.Import) string {
 	if how.Hold {
 		query.Set("hold", "true")
 	}
+	if how.WithKeys {
+		query.Set("with_keys", "true")
+	}
 	if how.MaxBytes > 0 {
 		query.Set("max_bytes", strconv.FormatInt(how.MaxBytes, 10))
 	}

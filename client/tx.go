@@ -29,6 +29,7 @@ type Tx struct {
 	session *Session
 	managed bool   // by [DB.Transact]
 	key     string // from [WithKey], if any of its calls has had one. It commits with no other
+	doubt   error  // that of a COMMIT whose outcome is unknown
 }
 
 // takeKey refuses a statement's key unless the transaction's COMMIT can carry it.
@@ -115,7 +116,13 @@ func (tx *Tx) commit(ctx context.Context, start opening) error {
 		tx.session.abandon(ctx)
 		return errTxEnded
 	}
+	if tx.doubt != nil { // any other error would say that nothing was applied
+		return tx.doubt
+	}
 	_, _, err := tx.session.send(ctx, start, commitRequest, closeRequest)
+	if errors.Is(err, ErrOutcomeUnknown) {
+		tx.doubt = err
+	}
 	return err
 }
 

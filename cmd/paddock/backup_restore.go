@@ -129,7 +129,7 @@ func (conn *connection) backupRestore() *cobra.Command {
 		Use:   "restore PLACE TENANT",
 		Short: "Create one tenant from a snapshot",
 		Long: `Create one tenant from a snapshot, in this or any other cluster, with its content, group and limits. It is a new
-tenant, as after an import: it needs new tokens, and its history starts again.`,
+tenant, as after an import: it needs new tokens, and its history starts again. Under its old name, it still runs no request again that it had under an idempotency key.`,
 		Example: `  paddock backup restore /mnt/backups acme
   paddock backup restore /mnt/backups acme --as acme-monday --at-time 2027-01-04T18:00:00Z`,
 	}
@@ -161,9 +161,15 @@ tenant, as after an import: it needs new tokens, and its history starts again.`,
 		how := api.Import{Has: has, Hold: has == "" || tenant.Held, MaxBytes: tenant.Size, Limits: tenant.Limits, AllowMissing: true, FromBackup: true}
 		how.Group, how.Branch = cmp.Or(*into, tenant.Group), tenant.Branch && has == ""
 		how.KMS, err = masterOfCopy(cmd.Context(), c, tenant, how.Group)
+		upload := io.Reader(metered)
+		if how.WithKeys = name == args[0] && tenant.Legacy != nil; how.WithKeys {
+			keys := tenant.Legacy()
+			defer keys.Close()
+			upload = io.MultiReader(keys, metered)
+		}
 		var t api.Tenant
 		if err == nil {
-			t, err = c.ImportTenantWith(cmd.Context(), name, how, metered)
+			t, err = c.ImportTenantWith(cmd.Context(), name, how, upload)
 		}
 		stop()
 		if err != nil {

@@ -84,13 +84,23 @@ func (b *Book) Save(ctx context.Context, txid lease.TXID, now Time) (*Saving, er
 		if err := v.update(ctx, s); err != nil {
 			return nil, err
 		}
-		partitions = wire.Len(wire.Int(partitions, s.horizon), len(s.volumes))
-		for _, volume := range s.volumes {
-			partitions = volume.append(partitions)
-		}
+		partitions = s.append(partitions)
 	}
-	v.Sections[IndexSection] = slices.Concat(wire.Uint(wire.Int([]byte{bookFormat}, v.now.Open), v.named), made, partitions)
+	v.Sections[IndexSection] = index(v.now.Open, v.named, made, partitions)
 	return v, nil
+}
+
+// index returns the [IndexSection].
+func index(open int64, named uint64, made, partitions []byte) []byte {
+	return slices.Concat(wire.Uint(wire.Int([]byte{bookFormat}, open), named), made, partitions)
+}
+
+func (s *partition) append(b []byte) []byte {
+	b = wire.Len(wire.Int(b, s.horizon), len(s.volumes))
+	for _, volume := range s.volumes {
+		b = volume.append(b)
+	}
+	return b
 }
 
 // update prunes s, merges and binds some of its segments, and turns its recent receipts into new ones.

@@ -8,6 +8,7 @@ package replay
 import (
 	"bytes"
 	"context"
+	"io"
 	"slices"
 	"time"
 
@@ -283,4 +284,19 @@ func (s *State) receiptsExpireAt() int64 {
 		return last/1000 + 1
 	}
 	return 0
+}
+
+// Legacy returns the keys that clients have used up to a txid, by a head's checkpoint, as [receipt.Inherit] reads them.
+// The caller closes it.
+func Legacy(ctx context.Context, cache *pages.Cache, name string, head lease.Head, upTo lease.TXID) io.ReadCloser {
+	r, w := io.Pipe()
+	go func() {
+		s, err := Open(ctx, cache, Source{Name: name, Head: head}, head.TXID)
+		if err == nil {
+			err = s.Book.Bequeath(ctx, w, upTo, s.Now())
+			s.DB.Close()
+		}
+		w.CloseWithError(err)
+	}()
+	return r
 }

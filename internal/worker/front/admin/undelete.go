@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"slices"
 	"time"
 
@@ -176,7 +177,13 @@ func (t *Tenants) revive(ctx context.Context, old deleted.Tenant, as string, sin
 	if err != nil {
 		return lease.Head{}, err
 	}
-	return t.Provisioner.Fork(ctx, as, since, content, settings, func() error { return t.checkKept(ctx, old) })
+	var legacy provision.Legacy
+	if as == old.Name && !old.OnlyTags { // whose receipts have gone with its history
+		legacy = func(ctx context.Context) io.ReadCloser {
+			return replay.Legacy(ctx, t.Pages, old.Name, old.Head, content.TXID())
+		}
+	}
+	return t.Provisioner.Fork(ctx, as, since, content, settings, legacy, func() error { return t.checkKept(ctx, old) })
 }
 
 // settingsOfRevived keeps the group, the limits and the migrations taken. Content from the past is held, as a fork's is.

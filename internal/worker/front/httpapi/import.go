@@ -55,7 +55,7 @@ func (s *Server) importTenant(w *exchange, r *http.Request, body io.Reader) erro
 
 func parseImport(query url.Values) (how api.Import, err error) {
 	how.Has, how.Group, how.KMS = query.Get("has"), query.Get("group"), query.Get("kms")
-	for name, option := range map[string]*bool{"hold": &how.Hold, "branch": &how.Branch, "allow_missing": &how.AllowMissing} {
+	for name, option := range map[string]*bool{"hold": &how.Hold, "branch": &how.Branch, "allow_missing": &how.AllowMissing, "with_keys": &how.WithKeys} {
 		if *option, err = strconv.ParseBool(cmp.Or(query.Get(name), "false")); err != nil {
 			return how, api.Errorf(api.BadRequest, "%s must be true or false", name)
 		}

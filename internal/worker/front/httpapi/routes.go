@@ -53,7 +53,7 @@ func (s *Server) routes() {
 	s.admin("GET /v1/templates", whole(http.StatusOK, s.Tenants.Templates))
 	s.adminReading("PUT /v1/templates/{name}", s.putTemplate, "allow_missing", "float_digits", onlyEmpty+"has")
 	s.admin("GET /v1/tenants", s.listTenants, "after", "limit", "group", "prefix")
-	s.adminReading("PUT /v1/tenants/{name}", s.createTenant, "group", "branch", "has", "hold", "allow_missing", "max_bytes", "float_digits", "limits", "kms")
+	s.adminReading("PUT /v1/tenants/{name}", s.createTenant, "group", "branch", "has", "hold", "allow_missing", "max_bytes", "float_digits", "limits", "kms", "with_keys")
 	s.admin("GET /v1/tenants/{name}", named(s.Tenants.ShowHeld))
 	s.admin("DELETE /v1/tenants/{name}", done(s.Tenants.Delete))
 	s.adminReading("POST /v1/tenants/{name}/purge", s.purgeTenant)

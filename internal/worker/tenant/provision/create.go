@@ -13,6 +13,7 @@ import (
 	"paddock/internal/base/backoff"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/receipt"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages/pagefile"
 	"paddock/internal/worker/tenant/deleted"
@@ -53,11 +54,15 @@ func (p *Provisioner) vacant(ctx context.Context, name string) (storage.State, e
 	return storage.State{Promised: max(state.Promised, head.Lease), Head: head}, err
 }
 
+// A Legacy reads, from the start, the idempotency keys that a tenant inherits from an earlier one of its name.
+type Legacy func(context.Context) io.ReadCloser
+
 // A source has the bytes of a new database.
 type source struct {
 	open    func() io.Reader // from the start
 	verdict func() error     // whether they may be used; asked once they are stored
 	origin  Origin
+	legacy  Legacy // may be nil
 }
 
 // create publishes a first head with the content. If from isn't nil, the content has no files yet.
@@ -216,7 +221,7 @@ func (p *Provisioner) replaceTombstone(ctx context.Context, name string, tombsto
 	}
 	uploads := err == nil && from != nil
 	if uploads {
-		if fresh.Manifest, err = p.upload(ctx, name, n, fresh, shown.reader(from.open())); err == nil {
+		if fresh.Manifest, err = p.upload(ctx, name, n, fresh, shown.reader(from.open()), from.legacy); err == nil {
 			err = from.verdict()
 		}
 	}
@@ -241,7 +246,7 @@ func (p *Provisioner) abandon(ctx context.Context, name string, tombstone lease.
 }
 
 // upload stores the database's bytes, and returns their manifest.
-func (p *Provisioner) upload(ctx context.Context, name string, n lease.Number, fresh lease.Head, from io.Reader) ([]byte, error) {
+func (p *Provisioner) upload(ctx context.Context, name string, n lease.Number, fresh lease.Head, from io.Reader, legacy Legacy) ([]byte, error) {
 	files, keyed, err := p.cache.UnlockedFiles(ctx, name, fresh)
 	if err != nil {
 		return nil, err
@@ -249,6 +254,14 @@ func (p *Provisioner) upload(ctx context.Context, name string, n lease.Number, f
 	from = bufio.NewReaderSize(from, int(min(fresh.Size, 256<<10)))
 	builder := files.NewBuilder(ctx, func() lease.Number { return n })
 	defer builder.Close()
+	sections := map[string][]pagefile.Block{}
+	if legacy != nil {
+		keys := legacy(ctx)
+		defer keys.Close()
+		if err := receipt.Inherit(bufio.NewReader(keys), func(name string, section []byte) { sections[name] = builder.Add(section) }); err != nil {
+			return nil, fmt.Errorf("the earlier tenant's idempotency keys, which a copy under another name wouldn't need: %w", err)
+		}
+	}
 	image, err := builder.Rewrite(&pagefile.Image{}, pagefile.Edit{
 		Size: fresh.Size, Changed: pagefile.Range(0, pagefile.Count(fresh.Size)),
 		Read: func(number uint32, dst *pagefile.Page) error {
@@ -261,7 +274,7 @@ func (p *Provisioner) upload(ctx context.Context, name string, n lease.Number, f
 	if err != nil {
 		return nil, err
 	}
-	catalog, _, err := builder.Finish(pagefile.Catalog{Image: image})
+	catalog, _, err := builder.Finish(pagefile.Catalog{Image: image, Sections: sections})
 	m := pagefile.NewManifest(catalog, p.cache.Clock().Date())
 	m.Key = keyed.Key
 	return m.Bytes(), err

@@ -3,18 +3,21 @@
 package provision
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"sync"
 
 	"paddock/api"
 	"paddock/internal/base/crypt"
 	"paddock/internal/base/fsutil"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/receipt"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagefile"
@@ -114,6 +117,15 @@ func (p *Provisioner) FromTemplate(ctx context.Context, name, template string, s
 
 // FromFile creates a tenant from an SQLite file or a dump, of up to how.MaxBytes. One that isn't sound creates nothing.
 func (p *Provisioner) FromFile(ctx context.Context, name string, body io.Reader, how api.Import, settings []byte) (lease.Head, error) {
+	var legacy Legacy
+	if how.WithKeys {
+		keys, size, err := p.receiveLegacy(body)
+		if err != nil {
+			return lease.Head{}, err
+		}
+		defer keys.Close()
+		legacy = func(context.Context) io.ReadCloser { return io.NopCloser(io.NewSectionReader(keys, 0, size)) }
+	}
 	file, err := p.receive(ctx, name, body, how)
 	if err != nil {
 		return lease.Head{}, err
@@ -139,7 +151,27 @@ func (p *Provisioner) FromFile(ctx context.Context, name string, body io.Reader,
 		open:    func() io.Reader { return io.NewSectionReader(file, 0, file.Size) },
 		verdict: verdict,
 		origin:  Origin{KMS: how.KMS},
+		legacy:  legacy,
 	})
+}
+
+// receiveLegacy takes the keys that come before an upload's database.
+func (p *Provisioner) receiveLegacy(body io.Reader) (_ *fsutil.TempFile, size int64, _ error) {
+	file, err := fsutil.CreateTemp(p.tempDir, "keys")
+	if err != nil {
+		return nil, 0, err
+	}
+	spool := bufio.NewWriter(file)
+	counted := &io.LimitedReader{R: io.TeeReader(body, spool), N: math.MaxInt64}
+	if err = receipt.Inherit(counted, func(string, []byte) {}); err == nil {
+		err = spool.Flush()
+	} else if file.Err() == nil && api.CodeOf(err) == "" {
+		err = api.Errorf(api.BadRequest, "the upload doesn't begin with idempotency keys: %v", err)
+	}
+	if err != nil {
+		return nil, 0, errors.Join(err, file.Close())
+	}
+	return file, math.MaxInt64 - counted.N, nil
 }
 
 // receive makes a file of an upload, that is ready to be checked and stored.
@@ -175,7 +207,7 @@ func (p *Provisioner) receive(ctx context.Context, name string, body io.Reader, 
 // Fork creates a tenant with a scrubbed copy of a snapshot, which owes nothing to its source afterwards.
 // The name counts as taken if a tenant was born under it after the lease since, even a deleted one.
 // verdict has the last word, once the name is claimed and the copy stored.
-func (p *Provisioner) Fork(ctx context.Context, name string, since lease.Number, from *pages.Snapshot, settings []byte, verdict func() error) (lease.Head, error) {
+func (p *Provisioner) Fork(ctx context.Context, name string, since lease.Number, from *pages.Snapshot, settings []byte, legacy Legacy, verdict func() error) (lease.Head, error) {
 	seen, err := p.vacant(ctx, name)
 	if err != nil {
 		return lease.Head{}, err
@@ -184,6 +216,7 @@ func (p *Provisioner) Fork(ctx context.Context, name string, since lease.Number,
 		open:    func() io.Reader { return sqlitefile.Scrubbed(from.Reader(ctx), from.Size()) },
 		verdict: verdict,
 		origin:  Origin{Tenant: from.Name(), Key: from.Key().ID()},
+		legacy:  legacy,
 	})
 }
 

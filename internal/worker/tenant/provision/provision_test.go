@@ -133,7 +133,7 @@ func TestTenantsShareATemplateAndThenPart(t *testing.T) {
 func TestAForkOutlivesItsSource(t *testing.T) {
 	s, ctx, file := newSite(t), t.Context(), database(2, 40001)
 	s.must(s.FromFile(ctx, "a", bytes.NewReader(file), api.Import{MaxBytes: 1 << 30}, nil))
-	s.must(s.Fork(ctx, "b", 0, pagestest.Open(t, s.cache, s, "a").Snapshot(), nil, ctx.Err))
+	s.must(s.Fork(ctx, "b", 0, pagestest.Open(t, s.cache, s, "a").Snapshot(), nil, nil, ctx.Err))
 	s.deleteA()
 	if tombstones, records := s.tidy(), s.tidy(); tombstones != 1 || records != 1 || s.tidy() != 0 {
 		t.Errorf("the janitor tidied %d tombstones and %d records, or came back for more", tombstones, records)

@@ -1,0 +1,18 @@
+# After an undelete, a resent request applied again
+
+Status: fixed
+Area: tenants
+Severity: wrong
+
+**Found** by an independent tester (a model), with a named token, which works on the new tenant too. The manual admitted it.
+
+**Cause** An undelete is a fork, and a fork has no receipts.
+
+**Fix** Under its old name, the tenant inherits the keys up to the commit that it comes back at, and a resend gets `ANSWER_LOST`.
+
+We tried three ideas on paper first. Raising the horizon refuses no key without a stamp, since the worker stamps that as it arrives. Refusing all such keys for a day is an outage. Copying the book's sections keeps the answers, but those name txids that the new tenant hasn't reached, and it can't leave out the commits after an earlier point.
+So the keys travel as a stream without their answers, and are stored as an ordinary book, which 0.6.0 reads too.
+
+**Cost** An undelete reads the receipts of the last day once. A tenant of which only tags are kept has none left to give.
+
+**Tests** `TestAnHeirRunsNoRequestAgainThatItsContentHas` and `TestATenantThatIsBroughtBackRunsNoRequestAgain`.
