@@ -59,6 +59,8 @@ type EarlierKey struct {
 type KeysLeft struct {
 	Keys    int      `json:"keys,omitempty"`
 	Tenants []string `json:"tenants,omitempty"`
+	// OfOtherGroups is how many of them have it from a group that hasn't rotated.
+	OfOtherGroups int `json:"of_other_groups,omitempty"`
 	// Unreadable has those of which it can't be told.
 	Unreadable []string `json:"unreadable,omitempty"`
 	// Present says that its alias may still lead to it.

@@ -224,11 +224,17 @@ func (p keyPlace) keepLatest(ctx context.Context, r keys.Record) error {
 	if err != nil {
 		return err
 	}
-	if r.Shredded { // the mark comes last, since it says that this is done
+	if r.Shredded { // the mark comes after the versions have gone, since it says that this is done
 		if err := p.erase(ctx, r.Name, append(objects, copyPrefix(r.Name)+"0")); err != nil { // even with no object, a bucket may have versions
 			return err
 		}
-		return p.put(ctx, r)
+		if err := p.put(ctx, r); err != nil {
+			return err
+		}
+		if objects, err = p.objects(ctx, r.Name); err != nil { // a copy that was made meanwhile may have missed the mark
+			return err
+		}
+		return p.erase(ctx, r.Name, objects)
 	}
 	whole := slices.DeleteFunc(slices.Clone(objects), isPartial)
 	if len(whole) > 0 && whole[len(whole)-1] > objectOf(r) {

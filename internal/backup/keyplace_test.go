@@ -1,10 +1,12 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -79,5 +81,35 @@ func TestThePlaceTellsOfAKeyThatIsDamagedInTheClusterOrHasGoneBack(t *testing.T)
 		if r, err := p.keepOrFind(t.Context(), step.stored); err != nil || r.KMS != step.want {
 			t.Errorf("step %d gave %+v, %v", i, r, err)
 		}
+	}
+}
+
+// racedPlace has something happen just before a shred's mark is stored.
+type racedPlace struct {
+	Place
+	before func()
+}
+
+func (p racedPlace) Put(ctx context.Context, key string, data []byte) error {
+	if strings.HasPrefix(key, shreddedFolder) {
+		p.before()
+	}
+	return p.Place.Put(ctx, key, data)
+}
+
+func TestAShredErasesAKeyThatIsCopiedBesideIt(t *testing.T) {
+	place, err := OpenPlace(t.Context(), t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	name := keys.NameOf("acme", crypt.KeyID{1})
+	raced := keyPlace{racedPlace{place, func() {
+		if err := (keyPlace{place}).keep(t.Context(), keys.Record{Name: name, At: time.Unix(1, 0), Wrapped: []byte("wrapped")}); err != nil {
+			t.Error(err)
+		}
+	}}}
+	err = raced.keep(t.Context(), keys.Record{Name: name, Shredded: true})
+	if objects, _ := raced.objects(t.Context(), name); err != nil || len(objects) > 0 {
+		t.Errorf("it gave %v, and left %q", err, objects)
 	}
 }

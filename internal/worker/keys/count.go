@@ -52,6 +52,9 @@ func (r *Ring) RunCounts(ctx context.Context, active func() bool) {
 			r.cfg.Logger.Warn("can't count the keys that need an earlier master key; will try again", "err", err)
 		}
 		rest = min(max(2*rest, 2*sweepEvery), longestRest)
+		if slices.ContainsFunc(due, func(e cluster.EarlierKey) bool { return len(e.Left.Unreadable) > 0 }) { // whose mending is no news
+			rest = min(rest, max(restFactor*time.Since(began), time.Minute))
+		}
 		earliest, latest = time.Now().Add(countRestFactor*time.Since(began)), time.Now().Add(rest)
 	}
 }
@@ -92,7 +95,10 @@ func (r *Ring) Count(ctx context.Context) error {
 	c.left, c.led = make([]api.KeysLeft, len(c.earlier)), make([]kms.Version, len(c.earlier))
 	for i, e := range c.earlier {
 		if behindAlias(e) {
-			sample, _ := r.NewSample(ctx, e.KMS) // with no answer it may be present
+			sample, err := r.NewSample(ctx, e.KMS) // with no answer it may be present
+			if kms.Refused(err) {
+				sample.By = "no key that can be used"
+			}
 			c.led[i], c.left[i].Present = sample.By, mayBePresent(record, e, sample.By, r.cfg.Clock.Now())
 		}
 	}
@@ -158,7 +164,11 @@ func (c *count) visit(ctx context.Context, key Record) {
 			c.note(func() { c.left[i].Present = true }) // it may have strayed again
 		} else if needs {
 			c.note(func() {
-				c.left[i].Keys, c.left[i].Tenants = c.left[i].Keys+1, withExample(c.left[i].Tenants, key.TenantName())
+				left := &c.left[i]
+				left.Keys, left.Tenants = left.Keys+1, withExample(left.Tenants, key.TenantName())
+				if !key.Own && !slices.Contains(e.Groups, key.Group) {
+					left.OfOtherGroups++
+				}
 			})
 		} else if unsure(e) {
 			c.note(func() { c.left[i].Unreadable = withExample(c.left[i].Unreadable, key.TenantName()) })

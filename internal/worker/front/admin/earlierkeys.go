@@ -48,6 +48,8 @@ func whyNeeded(r *cluster.Record, e cluster.EarlierKey) string {
 		return ""
 	case len(groups) > 0:
 		why = fmt.Sprintf("the group %s has it.", migrate.GroupName(groups[0]))
+	case e.Left.OfOtherGroups > 0:
+		why = fmt.Sprintf("keys that need it: %d. Among their tenants: %s. Run `paddock group encrypt` for each other group that has it.", e.Left.Keys, strings.Join(e.Left.Tenants, ", "))
 	case e.Left.Keys > 0:
 		why = fmt.Sprintf("keys that need it: %d. Among their tenants: %s. `paddock tenant key set` gives a tenant another, even a deleted one.", e.Left.Keys, strings.Join(e.Left.Tenants, ", "))
 	case len(e.Left.Unreadable) > 0:

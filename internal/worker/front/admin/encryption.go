@@ -125,7 +125,8 @@ func describeEncryption(r *cluster.Record, group string, now time.Time) api.Grou
 	say(len(g.Needing) > 0, "Tenants of other groups still have the earlier master key as their own, so keep it. Among them: %s.", strings.Join(g.Needing, ", "))
 	for _, e := range r.EarlierKeys {
 		if why := whyNeeded(r, e); why != "" && slices.Contains(e.Groups, group) && !rotating && len(g.Needing) == 0 {
-			d.Rewrapping = d.Rewrapping || len(keys.GroupsUnder(r, e)) == 0
+			onlyOthers := len(keys.GroupsUnder(r, e)) > 0 || e.Left.Keys > 0 && e.Left.Keys == e.Left.OfOtherGroups
+			d.Rewrapping = d.Rewrapping || !onlyOthers
 			said = append(said, why)
 		}
 	}

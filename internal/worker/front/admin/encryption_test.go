@@ -145,3 +145,16 @@ func TestTheStatusWaitsForDisksToForgetATenantThatWentBeforeTheOrder(t *testing.
 		t.Error(said)
 	}
 }
+
+func TestAGroupsRotationEndsThoughAnotherGroupStillHasItsEarlierVersion(t *testing.T) {
+	r := &cluster.Record{
+		Encryption:  map[string]cluster.Encryption{"books": {KMS: "hashivault://shared", Rotated: true}},
+		EarlierKeys: []cluster.EarlierKey{{KMS: "hashivault://shared", By: "transit/shared version 1", Groups: []string{"books"}}},
+	}
+	for others, rewrapping := range []bool{true, true, false} {
+		r.EarlierKeys[0].KeyCount = cluster.KeyCount{Counted: true, Left: api.KeysLeft{Keys: 2, OfOtherGroups: others}}
+		if d := describeEncryption(r, "books", time.Now()); d.Rewrapping != rewrapping || !strings.Contains(d.Summary, "Keep the earlier master key transit/shared version 1") || earlierKeys(r)[0].Free {
+			t.Errorf("with %d of two keys in other groups: %+v", others, d)
+		}
+	}
+}
