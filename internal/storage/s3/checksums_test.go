@@ -131,3 +131,18 @@ func testAddChecksums(t *testing.T, server string) {
 		}
 	}
 }
+
+func testADamagedKeyCanBeShredded(t *testing.T, server string) {
+	s, name := open(t, server, "shreds"), storage.KeyPrefix+"acme.1"
+	_, err := s.put(t.Context(), headsFolder+name, []byte("no head"), condition{})
+	must(t, err)
+	head := coldHead(0)
+	if s.Publish(t.Context(), name, head) == nil {
+		t.Error("a key has replaced a damaged one")
+	}
+	head.Deleted = true
+	must(t, s.Publish(t.Context(), name, head))
+	if state, err := s.Read(t.Context(), name); err != nil || !state.Head.Deleted {
+		t.Errorf("after its shred it is %+v: %v", state, err)
+	}
+}

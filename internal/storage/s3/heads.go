@@ -51,7 +51,7 @@ func (s *Storage) fetchOnce(ctx context.Context, name string) (object, error) {
 	var o object
 	if err == nil {
 		if o, err = decodeObject(name, data); err != nil {
-			err = undecodable{err}
+			err = undecodable{err, etag}
 		}
 		o.etag = etag
 	}
@@ -61,7 +61,10 @@ func (s *Storage) fetchOnce(ctx context.Context, name string) (object, error) {
 	return o, nil
 }
 
-type undecodable struct{ error }
+type undecodable struct {
+	error
+	etag string
+}
 
 func (e undecodable) Unwrap() error { return e.error }
 
@@ -147,10 +150,17 @@ func (s *Storage) Claim(ctx context.Context, name string, n lease.Number) (lease
 // Publish implements [storage.Storage].
 func (s *Storage) Publish(ctx context.Context, name string, head lease.Head, _ ...storage.PublishOption) error {
 	err := s.publish(ctx, name, func(old storage.State) (storage.State, bool) { return old.Publish(head) })
-	if err == nil && head.Deleted && storage.IsKey(name) { // it has been shredded
-		err = s.eraseEarlier(ctx, headsFolder+name)
+	if !head.Deleted || !storage.IsKey(name) {
+		return err
 	}
-	return err
+	if damaged, is := errors.AsType[undecodable](err); is { // a shred needs nothing of what it destroys
+		s.heads.Remove(name)
+		_, err = s.replace(ctx, name, object{etag: damaged.etag}, object{State: storage.State{Promised: head.Lease, Head: head}})
+	}
+	if err != nil {
+		return err
+	}
+	return s.eraseEarlier(ctx, headsFolder+name)
 }
 
 // Reopen implements [storage.Storage].

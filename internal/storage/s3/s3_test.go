@@ -250,6 +250,7 @@ func TestOnARealServer(t *testing.T) {
 			t.Errorf("the pages have %d names, up to %q, and %d: %v", len(first.Entries), first.Next, len(rest.Entries), err)
 		}
 	})
+	t.Run("a damaged key can be shredded", func(t *testing.T) { testADamagedKeyCanBeShredded(t, server) })
 	t.Run("a bucket with versioning keeps nothing that was deleted", func(t *testing.T) { testVersioning(t, server) })
 	t.Run("refusals at start", func(t *testing.T) {
 		careless := s3test.Proxy(t, server, func(*http.Request) s3test.Fault { return s3test.IgnoreConds })

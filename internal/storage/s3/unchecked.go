@@ -31,7 +31,7 @@ func (s *Storage) corroborate(ctx context.Context, name string, o object) error 
 		why = "nothing else tells of its tenant's deletion"
 	}
 	if why != "" {
-		return undecodable{errors.New("it is damaged, since " + why)}
+		return undecodable{errors.New("it is damaged, since " + why), o.etag}
 	}
 	return nil
 }

@@ -185,9 +185,11 @@ func Scan(ctx context.Context, s storage.Heads, prefix string) iter.Seq2[Record,
 	}
 }
 
+var errUnreadableHead = errors.New("storage can't give")
+
 func settled(ctx context.Context, s storage.Heads, e storage.Entry) (Record, error) {
 	if e.Unreadable {
-		return Record{Name: e.Name, Damage: fmt.Errorf("storage can't give %s", e.Name)}, nil
+		return Record{Name: e.Name, Damage: fmt.Errorf("%w %s", errUnreadableHead, e.Name)}, nil
 	}
 	if r, _ := Parse(e.Name, e.Head); !r.Live() || e.Doubt == storage.Settled {
 		return r, nil

@@ -178,7 +178,7 @@ func (t *Tenants) doomedKeys(ctx context.Context, name string) ([]keys.Record, e
 		err = cmp.Or(t.verify(ctx), t.checkUnheld(ctx, name), call.CheckAwaited(ctx))
 	}
 	return slices.DeleteFunc(records, func(r keys.Record) bool {
-		return !isKey(r) || slices.ContainsFunc(kept, func(k deleted.Tenant) bool { return k.Head.Tenant == r.Tenant })
+		return !isKey(r) || slices.ContainsFunc(kept, func(k deleted.Tenant) bool { return k.Head.Tenant == r.Tenant || r.Damage != nil })
 	}), err
 }
 
