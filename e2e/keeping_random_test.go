@@ -24,13 +24,23 @@ func TestRandomHistoriesThatGoBack(t *testing.T) {
 	s := startSite(t, devcluster.Config{Workers: 2, Coordinators: 1})
 	h := &backHistory{site: s, place: t.TempDir(), random: rand.New(rand.NewPCG(*tagSeed, 2)), made: map[string]string{}, promised: map[string]string{}, held: map[string]bool{}}
 	h.terminal().Prints("", "retention 1s --yes")
-	steps := []func(string){h.write, h.write, h.tag, h.tag, h.tag, h.tagGroup, h.delete, h.delete, h.purge, h.hold, h.backUp, h.backUp, h.copyOrGoBack, h.copyOrGoBack, h.restore}
-	for range *tagSteps / 2 {
+	steps := []func(string){h.write, h.tag, h.tag, h.tag, h.tagGroup, h.delete, h.delete, h.purge, h.hold, h.backUp}
+	for step := range *tagSteps / 2 {
 		tenant := string(rune('a' + h.random.IntN(3)))
 		if !h.lives(tenant) {
 			h.sql(h.create(tenant, ""), "CREATE TABLE t AS SELECT 0 n").gives("")
 		}
 		steps[h.random.IntN(len(steps))](tenant)
+		switch step % 30 { // so that each history has what was made after a copy, and what was deleted before a restore
+		case 2, 14:
+			h.copyOrGoBack()
+		case 10, 22:
+			h.backUp("")
+			h.copyOrGoBack()
+			h.backUp("")
+		case 29:
+			h.restore()
+		}
 	}
 	h.backUp("")
 }
@@ -103,7 +113,7 @@ func (h *backHistory) hold(tenant string) {
 	}
 }
 
-func (h *backHistory) copyOrGoBack(string) {
+func (h *backHistory) copyOrGoBack() {
 	if h.goBack == nil {
 		h.goBack = h.copyStorage()
 		return
@@ -111,6 +121,9 @@ func (h *backHistory) copyOrGoBack(string) {
 	h.goBack()
 	h.goBack = nil
 	h.confirmMigrations()
+	for tenant := range h.held {
+		h.terminal().Prints(`(?m)^`+tenant+` `, "tenant legal-hold")
+	}
 	maps.DeleteFunc(h.made, func(name, _ string) bool { return h.sqlAt(h.AdminToken, name, "SELECT 1").status != http.StatusOK })
 	for _, tenant := range []string{"a", "b", "c"} { // or else each run fails for a name that storage has lost
 		if !h.lives(tenant) {
@@ -139,7 +152,7 @@ func (h *backHistory) backUp(string) {
 }
 
 // restore goes on with a new place, which is promised only what the cluster had.
-func (h *backHistory) restore(string) {
+func (h *backHistory) restore() {
 	h.backUp("")
 	h.must(h.StartAfresh(h.t.Context()))
 	h.AdminToken = h.terminal().Prints("^paddock-admin-", "backup restore-cluster", h.place)
