@@ -234,6 +234,7 @@ func TestExpiryAndDeletionFreeStorage(t *testing.T) {
 	s.emptyWorkers()
 	s.admin("POST /v1/tenants/churn/restore", `{"at_txid": 1}`).refused(api.OutOfRange)
 	s.sql(token, intact).gives("20") // from what expiry has left, since the caches are empty
+	s.confirmMigrations()            // since no worker can tell any more that storage is no old copy
 	s.admin("DELETE /v1/tenants/churn", "").is(http.StatusNoContent)
 	s.awaitStoredFiles("the fork", 25e6)
 	s.emptyWorkers()

@@ -77,7 +77,8 @@ func TestARotationNamesTheKeysThatTwoLostStoresTookWithThem(t *testing.T) {
 	d.cli.Prints("is up to date.\n"+lost, "status")
 	d.cli.Prints("", "backup export", d.place, "young", filepath.Join(t.TempDir(), "young.db"), "--snapshot", snapshot)
 
-	d.cli.Prints("", "tenant shred --yes young")
+	d.cli.Fails("--left-behind", "tenant shred --yes young")
+	d.cli.Prints("", "tenant shred --yes young --left-behind")
 	s.awaitGroup("default", `next\. No plain copy is left in the cluster\.$`)
 	s.vault.Destroy("paddock")
 	d.cli.Fails("young was shredded", "backup export", d.place, "young", filepath.Join(t.TempDir(), "young.db"), "--snapshot", snapshot)

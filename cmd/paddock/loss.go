@@ -57,12 +57,12 @@ start a store on one of the former directories afterwards.`,
 		if err != nil {
 			return err
 		}
+		if all || len(accepted.Stores) > 0 {
+			cmd.PrintErrln(keepingNote)
+		}
 		return conn.print(cmd, accepted, func(w io.Writer) {
 			if (all || len(accepted.Stores) > 0) && mayHaveMigrations(cmd, c) {
 				defer fmt.Fprintln(w, unconfirmedNote)
-			}
-			if all || len(accepted.Stores) > 0 {
-				defer fmt.Fprintln(w, keepingNote)
 			}
 			if stores {
 				fmt.Fprintln(w, "Stores whose former directories were given up:", cmp.Or(strings.Join(accepted.Stores, ", "), "none, since no group was waiting"))

@@ -18,7 +18,7 @@ const unconfirmedNote = "No tenant takes a migration, and those that lack one re
 func (m migrator) confirm() *cobra.Command {
 	return m.command(&cobra.Command{
 		Use:   "confirm",
-		Short: "Say that all groups' migrations are current, after storage may have gone back",
+		Short: "Say that the migrations and legal holds are current, after storage may have gone back",
 		Long: `Say that the migrations of all groups are current, so that tenants take them again.
 
 An old copy of storage, or a backup, may lack an amendment, a rollback or a pause, and Paddock can't tell.
@@ -27,7 +27,9 @@ After a restore or an accepted loss, the other tenants of groups with migrations
 
 First run 'paddock migrate add' with each group's latest folder, and amend any migration that it says has
 other SQL. Repeat any rollback, pause, resume or rollout that 'paddock migrate status' doesn't show.
-Never put this command in a deploy script.`,
+
+It also lets history, tags, deleted tenants and snapshots expire again, so a cluster with no migrations needs it too.
+First repeat any legal hold or longer retention that the cluster lacks. Never put this command in a deploy script.`,
 		Example: "  paddock migrate confirm",
 	}, func(cmd *cobra.Command, c *client.Client, _ []string) error {
 		if *m.group != "" {
@@ -40,7 +42,7 @@ Never put this command in a deploy script.`,
 		if len(told.Silent) > 0 {
 			cmd.PrintErrf("These workers didn't answer, and will read it in storage: %s.\n", strings.Join(told.Silent, ", "))
 		}
-		return m.printLine(cmd, told, "The migrations of all groups are confirmed, and tenants take them again.")
+		return m.printLine(cmd, told, "The migrations of all groups are confirmed, and tenants take them again. History expires again too.")
 	})
 }
 
