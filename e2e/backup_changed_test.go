@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -97,7 +98,9 @@ func testRestoreFromChanges(s vaultSite) {
 	s.create("new", `{"template": "ledger", "group": "books"}`)
 	secret("late", "second")
 	s.cli.Prints("", "tenant shred shredded")
-	s.runBackup(other) // which must use up nothing of the first place's changes
+	wrapped, err := filepath.Glob(filepath.Join(keyPlace, "keys", "*", "early", "*"))
+	s.must(errors.Join(err, os.Truncate(wrapped[0], 20))) // which the next run must store again
+	s.runBackup(other)                                    // which must use up nothing of the first place's changes
 	first := s.runBackup(place)
 	s.book("open", "300") // with no change of its head
 	if last := s.runBackup(place); first.LastFull.IsZero() || last.LastFull.IsZero() || last.Tenants != 9 {

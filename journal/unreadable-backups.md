@@ -53,4 +53,6 @@ An exit status is what a script goes by, so it now rests on no sample. Nor does 
 There, 512 reads at once of 20 ms each would allow 25,000 a second. Tallybook's 40 million objects would then take 27 minutes and $16 for a run, and its follower's daily snapshot and prune about $1,000 a month.
 So a cluster of that size that wants a backup every few minutes needs `--follow`.
 
+Each comparison of all wrapped keys now reads their objects, which are tiny and have checksums. That is one read for each key in every run, and each hour for a follower.
+
 A probe now returns the object's size, which costs nothing more, so a file that was cut short counts as lost. Damage inside a file still needs `backup check`.

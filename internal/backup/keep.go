@@ -73,7 +73,7 @@ func keep(ctx context.Context, cluster *Cluster, place Place, source api.StoredC
 		if !thorough && slices.ContainsFunc(found.ids, func(id string) bool { return dayOf(id) == dayOf(s.ID) }) {
 			inspect = sampleContents
 		}
-		if err := copyKeptBeside(ctx, cluster, place, &s, log); err != nil {
+		if err := copyKeptBeside(ctx, cluster, place, &s, inspect, log); err != nil {
 			return Result{}, err
 		}
 		s.Format = formatNow()

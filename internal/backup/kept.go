@@ -102,10 +102,10 @@ func (c *copier) copyKept(ctx context.Context, s *Snapshot, of scope, live func(
 }
 
 // copyKeptBeside is copyKept for a snapshot of what followers have copied.
-func copyKeptBeside(ctx context.Context, cluster *Cluster, place Place, s *Snapshot, log *slog.Logger) (err error) {
+func copyKeptBeside(ctx context.Context, cluster *Cluster, place Place, s *Snapshot, inspect inspection, log *slog.Logger) (err error) {
 	c := newCopier(cluster, place, log)
 	if len(s.Kept) > 0 {
-		if c.present, err = contents(ctx, place, log); err != nil {
+		if c.present, err = inspect(ctx, place, log); err != nil {
 			return err
 		}
 	}

@@ -169,22 +169,42 @@ func (c keyCopier) catchUp(ctx context.Context, last api.KeyBackup) (api.KeyBack
 
 // compareAll is compare for all names. It returns the keys that only the place has.
 func (c keyCopier) compareAll(ctx context.Context, p keyPlace) (api.LostKeys, error) {
-	held := map[uint64]uint64{} // for the hash of each record's name, the sum of its objects' hashes
-	for _, folder := range []string{keysFolder, shreddedFolder} {
-		if err := p.List(ctx, folder, func(object string, tier Tier) error {
-			if name, _ := recordIn(object); tier != s3.Archived {
-				held[xxh3.HashString(name)] += xxh3.HashString(object)
-			}
-			return nil
-		}); err != nil {
-			return api.LostKeys{}, err
-		}
+	held, err := p.held(ctx)
+	if err != nil {
+		return api.LostKeys{}, err
 	}
 	spared, err := c.compare(ctx, p, "", held)
 	if err != nil || len(held)+len(spared) == 0 {
 		return api.LostKeys{}, err
 	}
 	return c.lostAmong(ctx, p, held, spared)
+}
+
+// held returns, for the hash of each record's name, the sum of its objects' hashes. One that can't be read spoils that sum.
+func (p keyPlace) held(ctx context.Context) (map[uint64]uint64, error) {
+	held := map[uint64]uint64{}
+	var mu sync.Mutex
+	reading, ctx := errgroup.WithContext(ctx)
+	reading.SetLimit(probesAtOnce)
+	visit := func(object string, tier Tier) error {
+		if tier == s3.Archived {
+			return nil
+		}
+		reading.Go(func() error {
+			sum, err := xxh3.HashString(object), load(ctx, p, object, new([]byte))
+			if ruined(err) { // so the record is compared, and stored again
+				sum, err = ^sum, nil
+			}
+			name, _ := recordIn(object)
+			mu.Lock()
+			defer mu.Unlock()
+			held[xxh3.HashString(name)] += sum
+			return err
+		})
+		return ctx.Err()
+	}
+	err := errors.Join(p.List(ctx, keysFolder, visit), p.List(ctx, shreddedFolder, visit))
+	return held, cmp.Or(reading.Wait(), err)
 }
 
 // lostAmong describes the place's keys that the cluster lacks, given the hashes of the names that it didn't list, and those that were spared.

@@ -82,6 +82,10 @@ func TestAStoreThatCanTakeNoFileStillTakesTheDeletionsThatItHasMissed(t *testing
 	devtest.Long(t)
 	t.Parallel()
 	r, ctx := newRig(t, first), t.Context()
+	r.await("the store to follow its peers' logs", func() bool {
+		cursors := r.report("c").Cursors
+		return cursors["a"].Start != 0 && cursors["b"].Start != 0
+	})
 	must(t, os.Remove(r.path("c", "packs"))) // so that it can store no file
 	must(t, r.PutFile(ctx, tenant(1), 1, "1-a", content(1)))
 	r.await("the store to keep asking both peers for that file", func() bool { return min(r.calls("a", opFetch), r.calls("b", opFetch)) > 2 })

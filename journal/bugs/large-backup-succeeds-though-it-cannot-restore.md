@@ -9,5 +9,5 @@ The manual also admitted that a place of over 100,000 objects was only sampled f
 
 **Cause.** Between two full passes, a run took over the earlier snapshot's entries without looking at the place. A probe read an object's first byte, and not its size.
 
-**Fix.** Every run tries every object, and compares each file's size with the index. If anything that it would take over is missing, it makes a full pass. It compares all wrapped keys too.
+**Fix.** Every run tries every object, and compares each file's size with the index. If anything that it would take over is missing, it makes a full pass. It reads all wrapped keys too, and stores again those that it can't.
 [The design](../unreadable-backups.md#every-run-tries-every-object) has the cost. `TestEveryRunToALargePlaceMakesASnapshotThatRestores` and `TestEveryRunBesideAFollowerMakesASnapshotThatRestores` show it.
