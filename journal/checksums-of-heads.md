@@ -17,11 +17,12 @@ Their ETags change, so the next backup and the feed of all tenants read each hea
 Any rewrite would give earlier damage a sound checksum, and so would a janitor's claim. We first meant to hand the janitor a flag that says "unchecked". But its own claim loses that flag, and it would have nothing to do but wait for the same rewrite.
 So the test is in the bucket's reader, before any write, and holds from the first restart:
 
+- A head has a lease, and that has been promised. One flipped bit had made lease 1 pass for no head at all.
 - The object has the sweep time twice, once for its reminder. The two must agree.
 - A tombstone names no workers, and an ended record no files. A live head with a checkpoint names some.
 - A tombstone that names files has the sweep time 1, which every deletion gives it. Our first rule stopped there, and was wrong: a creation that takes over a fresh tombstone sets another time. Such a head is believed if the deletion's reminder or its record exists. The reminder now stays until the record does.
 
-**What remains.** Before its rewrite, a head has no second witness for its settings, its dates, the number of its oldest checkpoint, or the content of the cluster record. Damage there can still shorten a history or change a setting.
+**What remains.** Before its rewrite, a head has no second witness for its settings, its dates, the lease of its birth, the number of its oldest checkpoint, or the content of the cluster record. Damage there can still shorten a history or change a setting.
 The blocks that a manifest names have hashes, so damage to those stops a sweep.
 
 An unreadable head has no repair but a sound copy of the object. If it is the cluster record's, workers can't start, where before they might have gone by a wrong one.

@@ -79,7 +79,9 @@ func (s State) Append(b []byte) []byte {
 func ReadState(r *wire.Reader) State {
 	s := State{Promised: lease.Number(r.Uint())}
 	if r.Bool() {
-		s.Head = lease.ReadHead(r)
+		if s.Head = lease.ReadHead(r); s.Head.Lease == 0 { // or damage would pass for a name that has no head
+			r.Fail(wire.ErrMalformed)
+		}
 	}
 	return s
 }

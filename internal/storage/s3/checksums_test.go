@@ -41,6 +41,22 @@ func TestNoDamagedHeadWithAChecksumIsRead(t *testing.T) {
 	}
 }
 
+func TestNoFlippedBitMakesAHeadWithNoChecksumAbsentDeletedOrEmpty(t *testing.T) {
+	leveltest.AtOldest(t)
+	head := coldHead(2_000_000_000)
+	head.Lease = 1
+	sound := object{State: storage.State{Promised: 1, Head: head}, reminded: head.SweepAt}.encode("acme")
+	for bit := range 8 * len(sound) {
+		flipped := slices.Clone(sound)
+		flipped[bit/8] ^= 1 << (bit % 8)
+		o, err := decodeObject("acme", flipped)
+		believed := err == nil && (o.Head.Lease == 0 || contradiction("acme", o) == "" && !needsWitness("acme", o.Head))
+		if believed && (!o.Head.Exists() || len(o.Head.Manifest) == 0 || o.Head.SweepAt > 0 && o.Head.SweepAt != head.SweepAt) {
+			t.Errorf("with bit %d flipped, it is %+v", bit, o)
+		}
+	}
+}
+
 // spoil changes a name's object behind the storage's back, and returns a client that has nothing cached.
 func spoil(t *testing.T, server, prefix, name string, change func(*object)) *Storage {
 	s := open(t, server, prefix)

@@ -40,6 +40,8 @@ func (s *Storage) corroborate(ctx context.Context, name string, o object) error 
 func contradiction(name string, o object) string {
 	head, isRecord := o.Head, strings.HasPrefix(name, storage.DeletedPrefix)
 	switch {
+	case head.Lease > o.Promised:
+		return "its lease was never promised"
 	case head.SweepAt > 0 && head.SweepAt != o.reminded:
 		return "its two copies of the sweep time differ"
 	case head.Deleted && !head.Cold():
