@@ -12,27 +12,19 @@ import (
 )
 
 // A tenant that is brought back under its name is a new one, but its clients go on resending to that name. So it inherits
-// the keys that clients have used. It gets no answers, since those name the commits and streams of the earlier tenant.
+// the receipts of clients' keys. Its txids begin again, and its first content has all their commits.
 //
-// The keys travel as a legacy: its head, a usedKey for each, and one that is all zero.
+// They travel as a legacy: its head, each receipt behind its length, and a length of 0.
 
-const legacyFormat = 1
+const (
+	legacyFormat = 1
+	maxInherited = MaxAnswer + 1<<10 // bytes of one receipt
+)
 
 type legacyHead struct {
 	Format   byte
 	Horizons [2]int64 // in the order of [Book.partitions]
 }
-
-type usedKey struct {
-	Class        Class
-	ID           ID
-	Stamp        int64
-	Hash, Digest uint64
-	Digested     bool
-}
-
-// maxLegacyKeys is more than both classes can hold.
-const maxLegacyKeys = 2 * MaxClassBytes / 32
 
 // Bequeath writes the legacy of the saved receipts, up to a txid.
 func (b *Book) Bequeath(ctx context.Context, to io.Writer, upTo lease.TXID, now Time) error {
@@ -47,6 +39,7 @@ func (b *Book) Bequeath(ctx context.Context, to io.Writer, upTo lease.TXID, now 
 	out := bufio.NewWriter(to)
 	write := func(v any) { _ = binary.Write(out, binary.LittleEndian, v) } // Flush reports a failure
 	write(head)
+	var entry []byte
 	for _, v := range volumes {
 		for _, g := range v.segments {
 			entries, err := g.loadEntries(ctx, b.source)
@@ -56,7 +49,9 @@ func (b *Book) Bequeath(ctx context.Context, to io.Writer, upTo lease.TXID, now 
 			in := wire.NewReader(entries)
 			for in.More() {
 				if txid, r := readEntry(in); txid <= upTo {
-					write(r.used())
+					entry = r.Append(entry[:0])
+					write(uint32(len(entry)))
+					write(entry)
 				}
 			}
 			if err := in.Close(); err != nil {
@@ -64,57 +59,60 @@ func (b *Book) Bequeath(ctx context.Context, to io.Writer, upTo lease.TXID, now 
 			}
 		}
 	}
-	write(usedKey{})
+	write(uint32(0))
 	return out.Flush()
 }
 
-func (r Receipt) used() usedKey {
-	k := usedKey{Class: r.Key.Class, ID: r.Key.ID, Stamp: r.Key.Stamp, Hash: r.Hash}
-	_, packed := r.split(0)
-	if in := wire.NewReader(packed); in.Skip([]byte{digested}) {
-		k.Digest, k.Digested = in.Fixed(), true
-	}
-	return k
-}
-
-func (k usedKey) receipt() Receipt {
-	var packed []byte
-	if k.Digested {
-		packed = wire.Fixed([]byte{digested}, k.Digest)
-	}
-	return Receipt{Key: Key{Class: k.Class, ID: k.ID, Stamp: k.Stamp}, Hash: k.Hash, packed: append(packed, lost)}
-}
-
-// Inherit reads one legacy, and no byte after it. It passes put each section of a book that has those keys.
-func Inherit(from io.Reader, put func(name string, section []byte)) error {
+// Inherit reads one legacy, and no byte after it. It passes put each section of a book that has those receipts,
+// and returns that book's [Book.Expiry].
+func Inherit(from io.Reader, put func(name string, section []byte)) (expiry int64, _ error) {
 	var head legacyHead
 	if err := binary.Read(from, binary.LittleEndian, &head); err != nil {
-		return err
+		return 0, err
 	} else if head.Format != legacyFormat {
-		return fmt.Errorf("idempotency keys of format %d: %w", head.Format, wire.ErrMalformed)
+		return 0, fmt.Errorf("receipts of format %d: %w", head.Format, wire.ErrMalformed)
 	}
 	heir := NewBook(nil)
 	heir.stamped.horizon, heir.plain.horizon = head.Horizons[0], head.Horizons[1]
-	for range maxLegacyKeys {
-		var k usedKey
-		switch err := binary.Read(from, binary.LittleEndian, &k); {
-		case err != nil:
-			return err
-		case k == usedKey{}:
+	for {
+		r, err := readInherited(from)
+		if err != nil {
+			return 0, err
+		} else if r.Key.Class == None {
 			heir.finish(put)
-			return nil
-		case k.Class != Stamped && k.Class != Plain:
-			return fmt.Errorf("an idempotency key of class %d: %w", k.Class, wire.ErrMalformed)
+			return heir.Expiry(), nil
 		}
-		s := heir.partition(k.Class)
-		if s.recent.entries = k.receipt().Append(wire.Uint(s.recent.entries, lease.TXID(0))); len(s.recent.entries) >= segmentBytes {
+		s := heir.partition(r.Key.Class)
+		if s.recent.entries = r.Append(wire.Uint(s.recent.entries, lease.TXID(0))); len(s.recent.entries) >= segmentBytes {
 			heir.seal(s, put)
 		}
+		if s.stored > MaxClassBytes+2*segmentBytes {
+			return 0, ErrQuota
+		}
 	}
-	return ErrQuota
 }
 
-// seal makes a segment of the keys that an heir has gathered. It ages from their latest stamp.
+// readInherited returns the zero Receipt at a legacy's end.
+func readInherited(from io.Reader) (Receipt, error) {
+	var length uint32
+	if err := binary.Read(from, binary.LittleEndian, &length); err != nil || length == 0 {
+		return Receipt{}, err
+	} else if length > maxInherited {
+		return Receipt{}, wire.ErrMalformed
+	}
+	entry := make([]byte, length)
+	if _, err := io.ReadFull(from, entry); err != nil {
+		return Receipt{}, err
+	}
+	in := wire.NewReader(entry)
+	r := Read(in)
+	if _, r.packed = r.split(0); r.Key.Class != Stamped && r.Key.Class != Plain {
+		in.Fail(wire.ErrMalformed)
+	}
+	return r, in.Close()
+}
+
+// seal makes a segment of the receipts that an heir has gathered. It ages from their latest stamp.
 func (b *Book) seal(s *partition, put func(string, []byte)) {
 	if len(s.recent.entries) == 0 {
 		return
@@ -122,7 +120,8 @@ func (b *Book) seal(s *partition, put func(string, []byte)) {
 	g, sections := &segment{number: b.sections}, map[string][]byte{}
 	_, s.recent.entries = g.fill(s.recent.entries, sections)
 	g.at.wall = g.stamp
-	s.volumes, b.sections = append(s.volumes, newVolume(g)), b.sections+1
+	s.setVolumes(append(s.volumes, newVolume(g)))
+	b.sections++
 	for name, section := range sections {
 		put(name, section)
 	}

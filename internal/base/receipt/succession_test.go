@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -18,7 +19,8 @@ func (w *world) heir(upTo lease.TXID) *world {
 	err := w.book.Bequeath(context.Background(), &legacy, upTo, w.now())
 	legacy.WriteString("the database")
 	heir := newWorld(w.TB)
-	if err = errors.Join(err, Inherit(&legacy, func(name string, section []byte) { heir.sections[name] = section })); err != nil || legacy.String() != "the database" {
+	_, unread := Inherit(&legacy, func(name string, section []byte) { heir.sections[name] = section })
+	if err = errors.Join(err, unread); err != nil || legacy.String() != "the database" {
 		w.Fatalf("%q is left: %v", &legacy, err)
 	}
 	heir.elapsed = w.elapsed
@@ -43,9 +45,9 @@ func TestAnHeirRunsNoRequestAgainThatItsContentHas(t *testing.T) {
 		heir := w.heir(lease.TXID(upTo)).heir(0)
 		heir.checkpoint(0, true)
 		for i, key := range keys {
-			_, ran, err := heir.send(key)
+			answer, ran, err := heir.send(key)
 			switch young := w.now().Wall-key.Stamp < KeepStamped.Milliseconds(); {
-			case i < upTo && (ran || young && !errors.Is(err, ErrAnswerLost)), i >= upTo && young && !ran:
+			case i < upTo && (ran || young && answer != fmt.Sprint("answer ", i)), i >= upTo && young && !ran:
 				t.Fatalf("request %d ran is %v: %v", i, ran, err)
 			}
 		}
@@ -56,11 +58,11 @@ func TestAnHeirRunsNoRequestAgainThatItsContentHas(t *testing.T) {
 }
 
 func FuzzALegacyIsRefusedOrGivesABook(f *testing.F) {
-	f.Add(append([]byte{legacyFormat}, make([]byte, 16+42)...))
-	f.Add(append(append([]byte{legacyFormat}, bytes.Repeat([]byte{byte(Plain)}, 16+42)...), make([]byte, 42)...))
+	entry := New(ClientKey(Plain, "k", epoch), Print{}, []byte("answer"), nil).Showing(7).Append(nil)
+	f.Add(slices.Concat([]byte{legacyFormat}, make([]byte, 16), []byte{byte(len(entry)), 0, 0, 0}, entry, make([]byte, 4)))
 	f.Fuzz(func(t *testing.T, legacy []byte) {
 		w := newWorld(t)
-		if Inherit(bytes.NewReader(legacy), func(name string, section []byte) { w.sections[name] = section }) == nil {
+		if _, err := Inherit(bytes.NewReader(legacy), func(name string, section []byte) { w.sections[name] = section }); err == nil {
 			w.reopen()
 			w.checkpoint(0, true)
 		}

@@ -221,7 +221,7 @@ func (p *Provisioner) replaceTombstone(ctx context.Context, name string, tombsto
 	}
 	uploads := err == nil && from != nil
 	if uploads {
-		if fresh.Manifest, err = p.upload(ctx, name, n, fresh, shown.reader(from.open()), from.legacy); err == nil {
+		if err = p.upload(ctx, name, n, &fresh, shown.reader(from.open()), from.legacy); err == nil {
 			err = from.verdict()
 		}
 	}
@@ -245,11 +245,11 @@ func (p *Provisioner) abandon(ctx context.Context, name string, tombstone lease.
 	_ = p.storage.Publish(ctx, name, tombstone)
 }
 
-// upload stores the database's bytes, and returns their manifest.
-func (p *Provisioner) upload(ctx context.Context, name string, n lease.Number, fresh lease.Head, from io.Reader, legacy Legacy) ([]byte, error) {
-	files, keyed, err := p.cache.UnlockedFiles(ctx, name, fresh)
+// upload stores the database's bytes, and gives the head their manifest.
+func (p *Provisioner) upload(ctx context.Context, name string, n lease.Number, fresh *lease.Head, from io.Reader, legacy Legacy) error {
+	files, keyed, err := p.cache.UnlockedFiles(ctx, name, *fresh)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	from = bufio.NewReaderSize(from, int(min(fresh.Size, 256<<10)))
 	builder := files.NewBuilder(ctx, func() lease.Number { return n })
@@ -258,9 +258,11 @@ func (p *Provisioner) upload(ctx context.Context, name string, n lease.Number, f
 	if legacy != nil {
 		keys := legacy(ctx)
 		defer keys.Close()
-		if err := receipt.Inherit(bufio.NewReader(keys), func(name string, section []byte) { sections[name] = builder.Add(section) }); err != nil {
-			return nil, fmt.Errorf("the earlier tenant's idempotency keys, which a copy under another name wouldn't need: %w", err)
+		expiry, err := receipt.Inherit(bufio.NewReader(keys), func(name string, section []byte) { sections[name] = builder.Add(section) })
+		if err != nil {
+			return fmt.Errorf("the earlier tenant's idempotency keys, which a copy under another name wouldn't need: %w", err)
 		}
+		fresh.SweepAt = (expiry + 999) / 1000 // so that the janitor drops their answers, if the tenant stays cold
 	}
 	image, err := builder.Rewrite(&pagefile.Image{}, pagefile.Edit{
 		Size: fresh.Size, Changed: pagefile.Range(0, pagefile.Count(fresh.Size)),
@@ -272,10 +274,11 @@ func (p *Provisioner) upload(ctx context.Context, name string, n lease.Number, f
 		},
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	catalog, _, err := builder.Finish(pagefile.Catalog{Image: image, Sections: sections})
 	m := pagefile.NewManifest(catalog, p.cache.Clock().Date())
 	m.Key = keyed.Key
-	return m.Bytes(), err
+	fresh.Manifest = m.Bytes()
+	return err
 }

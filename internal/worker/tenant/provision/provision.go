@@ -163,7 +163,7 @@ func (p *Provisioner) receiveLegacy(body io.Reader) (_ *fsutil.TempFile, size in
 	}
 	spool := bufio.NewWriter(file)
 	counted := &io.LimitedReader{R: io.TeeReader(body, spool), N: math.MaxInt64}
-	if err = receipt.Inherit(counted, func(string, []byte) {}); err == nil {
+	if _, err = receipt.Inherit(counted, func(string, []byte) {}); err == nil {
 		err = spool.Flush()
 	} else if file.Err() == nil && api.CodeOf(err) == "" {
 		err = api.Errorf(api.BadRequest, "the upload doesn't begin with idempotency keys: %v", err)
