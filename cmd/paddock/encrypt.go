@@ -52,7 +52,7 @@ func (conn *connection) tenantKey() *cobra.Command {
 		Short: "Wrap a tenant's key with a master key of its own",
 		Long: `Wrap a tenant's key with a master key of its own, or again with its group's if you name that. A tenant that
 isn't encrypted is converted first, while it serves. Its forks and the name's earlier tenants move with it,
-if they have the same master key. It takes a deleted tenant too. `+"`paddock status`"+` says when the earlier one is free.
+if they have the same master key. It takes a deleted tenant too. ` + "`paddock status`" + ` says when the earlier one is free.
 
 ` + masterKeyHelp,
 		Example: "  paddock tenant key set acme awskms:///arn:aws:kms:eu-west-1:111122223333:alias/books",

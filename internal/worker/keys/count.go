@@ -159,10 +159,10 @@ func (c *count) visit(ctx context.Context, key Record) {
 		cancel()
 	}
 	for i, e := range c.earlier {
-		needs := key.master().needs(e)
-		if needs && c.strayed(i, key) && c.rotate(ctx, key, key.Wrapping) == nil {
+		switch needs := key.master().needs(e); {
+		case needs && c.strayed(i, key) && c.rotate(ctx, key, key.Wrapping) == nil:
 			c.note(func() { c.left[i].Present = true }) // it may have strayed again
-		} else if needs {
+		case needs:
 			c.note(func() {
 				left := &c.left[i]
 				left.Keys, left.Tenants = left.Keys+1, withExample(left.Tenants, key.TenantName())
@@ -170,7 +170,7 @@ func (c *count) visit(ctx context.Context, key Record) {
 					left.OfOtherGroups++
 				}
 			})
-		} else if unsure(e) {
+		case unsure(e):
 			c.note(func() { c.left[i].Unreadable = withExample(c.left[i].Unreadable, key.TenantName()) })
 		}
 	}

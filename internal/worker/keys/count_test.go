@@ -76,6 +76,11 @@ func TestAMasterKeyIsReleasedOnlyOnceNoKeyNeedsIt(t *testing.T) {
 	if c := w.count("old"); c.Released || !c.Counted || !c.Left.None() {
 		t.Fatalf("while workers of release 0.6.0 may run: %+v", c)
 	}
+	restored := w.mint("restored", Origin{KMS: w.master("old")})
+	if e := w.Current().EarlierKeys[0]; e.Counted {
+		t.Fatalf("a count that found nothing outlasts a new key: %+v", e)
+	}
+	w.must(w.ring("admin").Rewrap(t.Context(), w.stored("restored", restored), w.own("new"), nil))
 	level.Own.Learn(level.Fifth.Stamp())
 	if c := w.count("old"); !c.Released {
 		t.Fatalf("with no key left: %+v", c)

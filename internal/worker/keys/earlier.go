@@ -85,7 +85,7 @@ func noteEarlier(r *cluster.Record, e cluster.EarlierKey, now time.Time) {
 
 // closed says whether a key that is stored under m must be reported, since a count has missed it or may.
 func closed(r *cluster.Record, m Master) bool {
-	return slices.ContainsFunc(r.EarlierKeys, func(e cluster.EarlierKey) bool { return (e.Released || e.Mark != 0) && m.needs(e) })
+	return slices.ContainsFunc(r.EarlierKeys, func(e cluster.EarlierKey) bool { return (e.Mark != 0 || e.Counted && e.Left.None()) && m.needs(e) })
 }
 
 // Released says whether no key may be put under m, since the operator may have been told that it is free.
@@ -105,6 +105,11 @@ func Reopen(r *cluster.Record, m Master) {
 // Order comes with a group's order for a master key. from is the zero Master if the group leaves none, or that is out of reach.
 func Order(r *cluster.Record, group string, from, to Master, now time.Time) {
 	Reopen(r, to)
+	for i, e := range r.EarlierKeys {
+		if behindAlias(e) && !e.Released && kms.Same(e.KMS, to.KMS) { // it may have moved only now
+			r.EarlierKeys[i].Since = now.UTC()
+		}
+	}
 	r.EarlierKeys = slices.DeleteFunc(r.EarlierKeys, func(e cluster.EarlierKey) bool { // it has gone back to that
 		return e.Whole && kms.Same(e.KMS, to.KMS) && slices.Equal(e.Groups, []string{group})
 	})

@@ -64,7 +64,9 @@ func (f *Fleet) Status(ctx context.Context) (api.Status, error) {
 	status := s.judge()
 	status.BackupLag = s.lag
 	status.Encryption, status.KeyBackups = encryptionOf(&s.record, s.now), keyBackups(&s.record)
-	status.EarlierKeys = earlierKeys(&s.record)
+	if s.storage == nil { // or else a key may have gone back under one that this record calls free
+		status.EarlierKeys = earlierKeys(&s.record)
+	}
 	status.LastBackup = s.record.Backup.Time
 	return status, nil
 }
