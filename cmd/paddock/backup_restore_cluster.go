@@ -76,6 +76,12 @@ func reportServing(cmd *cobra.Command, r *backup.Restore, o backup.RestoreOption
 		except = ", except of those that the backup couldn't read: " + someOf(missed, len(missed))
 	}
 	cmd.PrintErrf("Tenants are served from now on. The backup has every commit that was acknowledged before %s%s.\n", r.Cut.Until.UTC().Format(time.RFC3339Nano), except)
+	for _, d := range r.Dropped {
+		cmd.PrintErrf("%s is left out, though its deletion may have come after that. If it was renamed, bring it back with `paddock backup restore PLACE %[1]s --snapshot %s`.\n", d.Name, d.Aside)
+	}
+	if r.Unsure != nil {
+		cmd.PrintErrf("Warning: can't tell which tenants were deleted after that, and are left out: %v.\n", r.Unsure)
+	}
 	if n := r.LeftBehind; n > 0 {
 		cmd.PrintErrf("The tags of %d deleted tenants stay only in this place, so keep it. `paddock backup export PLACE TENANT@TAG FILE` reads them.\n", n)
 	}

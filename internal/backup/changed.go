@@ -62,13 +62,17 @@ func chooseScope(ctx context.Context, cluster *Cluster, place Place, base, progr
 	if age := now.Sub(last.Time); age >= 0 && age < fullEvery && len(base.Tips) == 0 && base.Verified && (progress.ID == "" || progress.OnlyChanged) {
 		since = base.ID
 	}
-	s.StoredChanges, err = get[api.StoredChanges](ctx, cluster, fmt.Sprintf("changes?place=%d&snapshot=%s", s.place, url.QueryEscape(since)))
+	s.StoredChanges, err = cluster.changes(ctx, s.place, since)
 	if s.Complete = s.Complete && since != ""; s.Complete {
 		s.lastFull = last
 	} else if since != "" && err == nil {
 		log.Info("making a full pass, since the last snapshot wasn't whole, or the cluster can't say what has changed since")
 	}
 	return s, err
+}
+
+func (c *Cluster) changes(ctx context.Context, place uint64, snapshot string) (api.StoredChanges, error) {
+	return get[api.StoredChanges](ctx, c, fmt.Sprintf("changes?place=%d&snapshot=%s", place, url.QueryEscape(snapshot)))
 }
 
 // conclude follows a snapshot that is whole.
@@ -223,7 +227,7 @@ func (p *pass) patch(ctx context.Context, base index, patches []patch) ([]index,
 func (p *pass) noteDeleted(e entry) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.scope.Complete && !storage.IsTemplate(e.Name) {
+	if p.metDeletion = true; p.scope.Complete && !storage.IsTemplate(e.Name) {
 		p.scope.Deleted = append(p.scope.Deleted, deleted.Tenant{Name: e.Name, Head: e.head}.Key())
 	}
 }

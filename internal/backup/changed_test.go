@@ -100,7 +100,7 @@ func (p *watchedPlace) ReadAt(ctx context.Context, key string, offset int64, dst
 	return p.Place.ReadAt(ctx, key, offset, dst)
 }
 
-func TestARunReadsOnlyTheIndexAndWhatHasChangedAndAFullPassReadsNoHeadTwice(t *testing.T) {
+func TestARunReadsOnlyTheIndexAndWhatHasChangedAndAFullPassReadsNoIdleHead(t *testing.T) {
 	asIfLarge(t)
 	r, names := newRig(t), someNames(60)
 	heads, place := r.onS3(), &watchedPlace{Place: r.place}
@@ -120,13 +120,13 @@ func TestARunReadsOnlyTheIndexAndWhatHasChangedAndAFullPassReadsNoHeadTwice(t *t
 	index := int64(len(r.place.keys(partsFolder)))
 	costs("no change", false, 0, index)
 	r.touch(names[7], "zzz")
-	r.remove(names[8]) // which ends a part
-	costs("three changes", false, 3, index+15)
+	r.remove(names[8])                           // which ends a part
+	costs("three changes", false, 2*3, index+25) // a deletion has the names read again
 	if last := r.mustRun().LastFull; last.Format(idLayout) != first.Snapshot {
 		t.Errorf("the last full pass is said to have been at %v, and made %s", last, first.Snapshot)
 	}
 	r.ahead.Add(int64(fullEvery))
-	costs("the next day's pass", true, 1, 1000) // the tombstone
+	costs("the next day's pass", true, 2*1, 1000) // the tombstone
 }
 
 func TestAnyDoubtMeansAFullPass(t *testing.T) {

@@ -79,6 +79,9 @@ type Restore struct {
 	Earlier bool
 	// LeftBehind counts the deleted tenants that are kept, and that only the place will have.
 	LeftBehind int
+	// Dropped has the tenants whose deletion may have come after the cut's time, and Unsure why it may lack some.
+	Dropped []Dropped
+	Unsure  error
 	// Unsound is set at the end. It has the names that were restored as the backup has them, but that it never had whole.
 	Unsound []Problem
 
@@ -138,6 +141,9 @@ func BeginRestore(ctx context.Context, cluster *Cluster, place Place, o RestoreO
 	}
 	if err := r.complete(ctx, view, WithKeys(place, keyPlace), &order); err != nil {
 		return nil, err
+	}
+	if !r.Earlier {
+		r.Dropped, r.Unsure = view.droppedSince(ctx, r.Cut.Until)
 	}
 	order.DryRun = false
 	if r.Admin, err = r.send(ctx, r.Cut, order); err != nil {
