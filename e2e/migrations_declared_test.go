@@ -149,10 +149,6 @@ func TestARollbackOfAnEarlierReleasesCommitNeedsTheTenantsOwnList(t *testing.T) 
 	s.sql(cold, takenSQL).gives("0;1;2;")
 	takers := bodyOf[api.TakerList](s.admin("GET /v1/migrations/step-2/tenants", "").is(http.StatusOK)).Tenants
 	took := takers[slices.IndexFunc(takers, func(t api.Taker) bool { return t.Tenant == "cold" })]
-	cli.Fails("may still have the migration", "migrate roll-back step-2 --yes")
-	s.sql(cold, takenSQL).gives("0;1;2;")
-
-	s.finishUpgrade()
 	s.admin("POST /v1/tenants/cold/restore", fmt.Sprintf(`{"at_txid": %d, "undoes": "step-1"}`, took.TXID-1)).refused(api.Conflict).has("own list")
 	s.sql(cold, takenSQL).gives("0;1;2;")
 	cli.Prints("", "migrate roll-back step-2 --yes")

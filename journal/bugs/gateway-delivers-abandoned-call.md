@@ -34,6 +34,9 @@ Sparing young tenants would break programs that create and purge, and a gateway 
 A review (by a model) tried the rule on every call that destroys or replaces something. That breaks each program which deletes or restores by bare HTTP, to guard calls that `undelete` or another restore undoes.
 Its client also sent a deadline by its own clock whenever the cluster's was hidden or in doubt, which would bring back [the refusals](deadlines-refuse-timely-calls.md) of timely calls. Ours does so only after the worker has demanded one.
 
+We weighed two narrower rules later, and built neither. One demands a deadline only for a name that has had an earlier tenant. That spares no restore and no setting, and breaks every program that creates and deletes one name again and again.
+The other demands it only of a call with a gateway's header, such as `Via`. The gateway of this case adds none, and every operator's `curl` behind a load balancer would fail.
+
 **What is left** is a limit, as a timed-out write is in etcd. A caller that is cancelled or killed doesn't wait for its deadline, so its call can still begin for those few seconds.
 Uploads and bodies over 64 KiB get no deadline unless the worker demands it, since they may take any time to travel. Nor does a fix across tenants, or a call while the cluster's time is in doubt or a gateway hides `/v1/time`: an operator must be able to act then.
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"paddock/api"
 	"paddock/internal/base/duplex"
 	"paddock/internal/base/loop"
 )
@@ -19,8 +20,10 @@ const (
 	// stallTimeout is how long a client may leave a body at a standstill, in either direction.
 	// Meanwhile it holds memory here, and perhaps a snapshot at the writer.
 	stallTimeout = time.Minute
-	// lingerTime lets a client that is still sending read its refusal, before the reset.
-	lingerTime = 500 * time.Millisecond
+	// A client that is still sending would get a reset in place of its refusal. So what it sends is dropped first, within these bounds.
+	lingerTime, lingerBytes = 10 * time.Second, 4 * api.MaxRequestBytes
+	// lingerPause ends that for a client that has stopped sending.
+	lingerPause = 500 * time.Millisecond
 )
 
 // A conn is a client's connection. Its context ends when the client hangs up, which stops SQL that
@@ -167,8 +170,20 @@ func (c *conn) Close() error {
 	c.cancel()
 	c.from.forget(c)
 	if c.unread.Load() {
-		time.AfterFunc(lingerTime, func() { _ = c.Conn.Close() })
+		go linger(c.Conn)
 		return nil
 	}
 	return c.Conn.Close()
+}
+
+func linger(c net.Conn) {
+	defer c.Close()
+	const piece = 16 << 10
+	for began, left := time.Now(), lingerBytes; left > 0 && time.Since(began) < lingerTime; left -= piece {
+		_ = c.SetReadDeadline(time.Now().Add(lingerPause)) // if it fails, so will the read
+		if _, err := io.CopyN(io.Discard, c, piece); err != nil {
+			return
+		}
+	}
+	time.Sleep(lingerPause) // in which one that reads as it sends still sees its refusal
 }

@@ -2,6 +2,7 @@ package httpconn
 
 import (
 	"bufio"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -68,6 +69,21 @@ func TestABrokenBodyIsNotReadAgain(t *testing.T) {
 		}
 		return first
 	}}, "POST / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n11111111111111111111\r\nx")
+	answer, err := http.ReadResponse(bufio.NewReader(c), nil)
+	if err != nil || answer.StatusCode != http.StatusBadRequest {
+		t.Fatalf("got %v, %v", answer, err)
+	}
+	answer.Body.Close()
+}
+
+func TestAClientThatSendsAllOfItsBodyFirstGetsItsRefusal(t *testing.T) {
+	t.Parallel()
+	const size = 34_000_000
+	c := dial(t, Config{Handle: func(*fasthttp.RequestCtx, *Body) error { return errStopping }},
+		fmt.Sprintf("POST /v2/pipeline HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n", size))
+	if _, err := c.Write(make([]byte, size)); err != nil {
+		t.Fatal(err)
+	}
 	answer, err := http.ReadResponse(bufio.NewReader(c), nil)
 	if err != nil || answer.StatusCode != http.StatusBadRequest {
 		t.Fatalf("got %v, %v", answer, err)
