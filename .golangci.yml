@@ -3,7 +3,7 @@ run:
   build-tags: [faults, long]
 linters:
   default: standard
-  enable: [bodyclose, copyloopvar, depguard, errorlint, gocritic, intrange, misspell, modernize, nilerr, revive, unconvert, unparam, usestdlibvars, wastedassign]
+  enable: [bodyclose, copyloopvar, depguard, errorlint, forbidigo, gocritic, intrange, misspell, modernize, nilerr, revive, unconvert, unparam, usestdlibvars, wastedassign]
   settings:
     depguard: # Imports run down the table in docs/internals/architecture.md.
       rules:
@@ -89,12 +89,19 @@ linters:
           files: ["**/internal/worker/replication/protocol/*.go", "**/internal/worker/tenant/lifecycle/*.go", "**/internal/store/quorum/*.go", "**/internal/base/health/*.go", "**/internal/base/olddisk/*.go", "**/internal/base/loan/*.go", "**/internal/storage/oldcopy/watermark/*.go", "!$test"]
           list-mode: lax
           deny: [{pkg: net}, {pkg: os}, {pkg: syscall}]
+    forbidigo: # It applies only to the files below, under exclusions.
+      forbid:
+        - pattern: ^(time\.(Now|Since|Until)|fault\.Now)$
+          msg: one machine's clock must decide nothing here, so use the cluster's clock.Clock, or clock.Uptime for a duration
     misspell:
       ignore-rules: [cancelled, cancelling, labelled]
   exclusions:
     presets: [std-error-handling]
     rules: # Only the bare io.EOF is an end. One that is wrapped is a connection that broke.
       - {linters: [errorlint], source: '[!=]= io\.EOF'}
+      - {linters: [forbidigo], path: _test\.go$}
+      - linters: [forbidigo] # These decide by the time of day which tokens have ended, what is kept, and when things happened.
+        path-except: internal/(base/call/|cluster/(token/|issuer/|endings\.go|keeping\.go)|worker/(issuers\.go|front/(audit/|admin/(cutoffs|issuers|named|revoke)\.go)|tenant/(revoke\.go|settings/|tags/|deleted/|provision/)))
 formatters:
   enable: [gofmt, goimports]
   settings:

@@ -64,3 +64,6 @@ type Key struct {
 	ID      string `json:"id"`
 	Signing bool   `json:"signing"` // new tokens are signed with this one
 }
+
+// MaxToken is how many bytes a token can have.
+const MaxToken = 8 << 10

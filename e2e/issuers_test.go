@@ -23,9 +23,13 @@ type provider struct {
 }
 
 func startProvider(t *testing.T) provider {
+	return startProviderBeside(t, devcluster.Config{Coordinators: 1})
+}
+
+func startProviderBeside(t *testing.T, config devcluster.Config) provider {
 	const dir = "testdata/issuer"
 	needNode(t, dir)
-	s := startSite(t, devcluster.Config{Coordinators: 1})
+	s := startSite(t, config)
 	cmd := exec.Command("node", dir+"/provider.js")
 	in, err := cmd.StdinPipe()
 	s.must(err)
@@ -118,10 +122,8 @@ func TestAnIssuersTokensOpenATenantOrGiveScopes(t *testing.T) {
 	p.sql(clerk, "SELECT 1").gives("1")
 	cli.Prints("", "tenant revoke acme")
 	p.sql(clerk, "SELECT 1").refused(api.Unauthorized).has("revoked")
-	p.soon("a later token works", func() bool {
-		ann = p.issue("paddock", `{"sub": "ann", "org": "acme"}`)
-		return p.sql(ann, "SELECT 1").status == http.StatusOK
-	})
+	ann = p.issue("paddock", `{"sub": "ann", "org": "acme"}`)
+	p.sql(ann, "SELECT 1").gives("1")
 
 	cli.Prints("Removed", "issuer remove "+p.address+" --audience ops")
 	for _, url := range p.URLs() {
@@ -131,6 +133,14 @@ func TestAnIssuersTokensOpenATenantOrGiveScopes(t *testing.T) {
 	cli.Prints("Removed", "issuer remove "+p.address)
 	p.sql(ann, "SELECT 1").refused(api.Unauthorized)
 	cli.Fails("no such issuer", "issuer remove "+p.address)
+
+	cli.Prints("", "issuer add "+p.address+" --audience paddock --tenant-claim org")
+	cli.Prints("", "issuer add "+p.address+" --audience ops --scope-claim roles --scope tenants")
+	p.sql(p.issue("paddock", `{"sub": "ann", "org": "acme"}`), "SELECT 1").gives("1")
+	for _, url := range p.URLs() {
+		p.sendTo(url, operator, "GET /v1/tenants", "").refused(api.Unauthorized).has("its issuer was removed")
+		p.sendTo(url, ann, "POST /v2/pipeline", statements(nil, "SELECT 1")).refused(api.Unauthorized)
+	}
 }
 
 func TestAnIssuerRotatesItsKeysAndGoesDown(t *testing.T) {

@@ -30,10 +30,8 @@ func TestAnIssuersTokenOpensNoLaterTenantOfItsName(t *testing.T) {
 		cli.Prints("", again[1])
 		p.sql(ann, "SELECT 1").refused(api.Unauthorized)
 		p.sql(p.token("acme", ""), "SELECT 1").gives("1")
-		p.soon("a later token works", func() bool {
-			ann = p.issue("paddock", anns)
-			return p.sql(ann, "SELECT 1").status == http.StatusOK
-		})
+		ann = p.issue("paddock", anns)
+		p.sql(ann, "SELECT 1").gives("1")
 	}
 }
 

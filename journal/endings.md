@@ -15,7 +15,7 @@ A token's number is random and never used again, so that it has ended is true in
 An ending of the admin token or of a key names its successor, since a ring must have one. We first meant to take the higher generation. But that lets a lost history's token displace one that was made later, on the copy.
 
 The record has the last 128 endings, so each worker gets them as it gets the revocation. The worker that revokes also tells the coordinators and the first group of stores.
-A worker asks those, and three other workers, at its start and every 2 s while its record may be behind. One that finds an ended token in force in storage ends it there.
+It puts the last 128 in etcd too, which every node watches. A worker asks those nodes, and three other workers, at its start and every 2 s while its record may be behind. One that finds an ended token in force in storage ends it there.
 
 A tenant's revocation is in its own head, and there may be too many to tell every worker. So only the revoking worker, the coordinators and those stores keep it. `accept-loss --all` and `--stores` gather them, and revoke again where a tenant has an earlier epoch. So epochs now rise.
 

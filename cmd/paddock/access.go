@@ -134,6 +134,13 @@ func (conn *connection) printEvents(cmd *cobra.Command, events iter.Seq2[api.Aud
 	return nil
 }
 
+// namesTenant says whether an action's path begins with that of the tenant.
+func namesTenant(action, tenant string) bool {
+	_, path, _ := strings.Cut(action, " ")
+	path, _, _ = strings.Cut(path, "?")
+	return strings.HasPrefix(path+"/", "/v1/tenants/"+tenant+"/") || strings.HasPrefix(path+"/", "/db/"+tenant+"/")
+}
+
 // eventLine quotes whatever a caller chose, so that it can't pass for another line or reach the terminal.
 func eventLine(e api.AuditEvent) string {
 	line := fmt.Sprintf("%s  %s  %s  %d  %q", e.Time.Format(time.RFC3339), e.Token, cmp.Or(e.From, "-"), e.Status, e.Action)
@@ -143,7 +150,7 @@ func eventLine(e api.AuditEvent) string {
 	if e.User != "" {
 		line += fmt.Sprintf(" for %q", e.User)
 	}
-	if e.Action == "SQL" {
+	if e.Action == "SQL" || e.Tenant != "" && !namesTenant(e.Action, e.Tenant) {
 		line += " on " + strconv.Quote(e.Tenant)
 	}
 	if e.Detail != "" {

@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/clock"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/parallel"
 	"paddock/internal/base/peer"
@@ -143,6 +147,27 @@ func (n *Node) tradeEndings(ctx context.Context, wait time.Duration, nodes []str
 	})
 }
 
+// takeEndings reads etcd's. That may be the operator's own, and all that a worker reaches while its term is renewed.
+func (s *session) takeEndings(value []byte) error {
+	var note endingsNote
+	err := decode("the endings of tokens", value, &note)
+	s.ended = note.Sources
+	s.node.endings.take(endingsNote{Sources: note.Sources})
+	return err
+}
+
+// shareEndings gives etcd the latest, if it lacks any. The node that has changed the record does so at once. In case
+// that can't, so do about two others in each round.
+func (s *session) shareEndings(ctx context.Context, wrote bool) error {
+	known := s.node.Endings()
+	latest := known[max(len(known)-maxEndingsInRecord, 0):]
+	if slices.Equal(latest, s.ended) || !wrote && rand.IntN(len(s.node.View().Members)+1) > 1 {
+		return nil
+	}
+	_, err := s.client.Put(ctx, endedKey, string(encode(endingsNote{Sources: latest})))
+	return err
+}
+
 // followEndings runs until a worker closes. It asks other nodes until it has enrolled, and then while its record may be behind.
 // It also repairs a record that has gone back.
 func (r *Records) followEndings() {
@@ -181,16 +206,39 @@ func (r *Record) end(endings []token.Ending) bool {
 }
 
 // noteEndings adds what a change from those keys has ended.
-func (r *Record) noteEndings(keys []byte, now time.Time) {
+func (r *Record) noteEndings(keys []byte, c *clock.Clock) {
 	if bytes.Equal(keys, r.Keys) {
 		return
 	}
 	before, unread := token.ParseRing(keys)
 	if after, err := token.ParseRing(r.Keys); unread == nil && err == nil {
-		at := now.UnixMilli()
+		at := c.Now().UnixMilli()
 		if len(r.Ended) > 0 { // or a clock that is behind would have them dropped at once
 			at = max(at, r.Ended[len(r.Ended)-1].At+1)
 		}
-		r.Ended = token.Latest(maxEndingsInRecord, r.Ended, after.EndedSince(before, at))
+		var cutoff uint64
+		if _, most := c.Between(); !most.IsZero() {
+			cutoff = call.EpochAt(most)
+		}
+		r.Ended = token.Latest(maxEndingsInRecord, r.Ended, after.EndedSince(before, at, cutoff))
 	}
+}
+
+// LastCutoff returns that of the latest removal of an issuer, or 0.
+func (r *Record) LastCutoff() uint64 {
+	for _, e := range slices.Backward(r.Ended) {
+		if e.Kind == call.IssuedToken {
+			return e.Epoch
+		}
+	}
+	return 0
+}
+
+// CutoffOf returns the one for an issuer that is being added, so that no token comes back that has been ended. It is now,
+// unless the record and the other endings are known to have every removal. A backup has none.
+func (r *Record) CutoffOf(i api.Issuer, others []token.Ending, now uint64) uint64 {
+	if r.FromBackup() || r.Unconfirmed() || len(r.Ended) >= maxEndingsInRecord {
+		return now
+	}
+	return token.LastRemoval(i, slices.Concat(r.Ended, others), now)
 }

@@ -253,7 +253,7 @@ func (r *Records) update(ctx context.Context, check func(storage.State) error, c
 		// A claim with no publish would keep readers from settling the old head, so a refused change
 		// publishes that again.
 		refusal = change(record)
-		if record.noteEndings(keys, time.Now()); refusal != nil {
+		if record.noteEndings(keys, &r.node.clock); refusal != nil {
 			record, _ = readRecord(head)
 		}
 		record.Version = uint64(n)

@@ -20,6 +20,7 @@ import (
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/parallel"
 	"paddock/internal/base/peer"
+	"paddock/internal/cluster/token"
 )
 
 // All of a cluster's keys in etcd, beneath /paddock/ and the number in its id. Every node watches those under watchedPrefix.
@@ -27,6 +28,7 @@ const (
 	watchedPrefix = "/now/"
 	presentPrefix = watchedPrefix + "node/"  // + name: a Member, while its session lives
 	recordKey     = watchedPrefix + "record" // the latest settled version of the record
+	endedKey      = watchedPrefix + "ended"  // the latest endings of tokens, which release 0.6.0 takes for a member with no name, and skips
 	pastPrefix    = "/past/"                 // + name: a Member, so that a node that is down stays known
 )
 
@@ -56,10 +58,11 @@ type session struct {
 
 	client    *etcd.Client
 	lease     etcd.LeaseID
-	etcdID    uint64 // of the etcd cluster that granted the lease
-	revision  int64  // the last one applied to the node table, or 0
-	announced Member // what etcd holds under lease
-	record    uint64 // the version under recordKey
+	etcdID    uint64         // of the etcd cluster that granted the lease
+	revision  int64          // the last one applied to the node table, or 0
+	ended     []token.Ending // what etcd holds under endedKey
+	announced Member         // what etcd holds under lease
+	record    uint64         // the version under recordKey
 }
 
 func newSession(n *Node, identity *peer.Identity) *session {
@@ -239,7 +242,7 @@ func (s *session) readAll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.revision, s.record = answer.Header.Revision, 0
+	s.revision, s.record, s.ended = answer.Header.Revision, 0, nil
 	var lists [2][]Member
 	for i := range lists {
 		for _, kv := range answer.Responses[i].GetResponseRange().Kvs {
@@ -252,14 +255,17 @@ func (s *session) readAll(ctx context.Context) error {
 	return nil
 }
 
-// parse returns the member that a key describes. The record's key it passes on instead.
+// parse returns the member that a key describes. The record's key and the endings it passes on instead.
 func (s *session) parse(kv *mvccpb.KeyValue) (m Member, ok bool) {
 	var err error
-	if string(kv.Key) == recordKey {
+	switch string(kv.Key) {
+	case recordKey:
 		s.record, err = strconv.ParseUint(string(kv.Value), 10, 64)
 		s.node.announcedRecord.Store(s.record)
 		parallel.Signal(s.node.recordNews)
-	} else {
+	case endedKey:
+		err = s.takeEndings(kv.Value)
+	default:
 		err = decode("a node's announcement", kv.Value, &m)
 		s.notice(kv, m)
 	}
@@ -298,11 +304,15 @@ func (s *session) follow(ctx context.Context) error {
 	}
 }
 
-// share tells etcd what this node knows better: its own state, and a record that it has just changed.
+// share tells etcd what this node knows better: its own state, a record that it has just changed, and endings.
 func (s *session) share(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, renewTimeout)
 	defer cancel()
-	if version := s.node.writtenRecord.Load(); version > s.record {
+	version := s.node.writtenRecord.Load()
+	if err := s.shareEndings(ctx, version > s.record); err != nil {
+		return err
+	}
+	if version > s.record {
 		if _, err := s.client.Put(ctx, recordKey, strconv.FormatUint(version, 10)); err != nil {
 			return err
 		}

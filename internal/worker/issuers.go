@@ -30,6 +30,9 @@ func (w *worker) followIssuers(tokens *token.Authority) {
 		if ok.Inc(); keys.Set == from.Keys.Set {
 			return
 		}
+		if err := keys.Check(); err != nil {
+			w.Node.Logger.Warn("an issuer's tokens are refused", "issuer", from.URL, "error", err)
+		}
 		go func() {
 			ctx, cancel := context.WithTimeout(w.ctx, storeKeysWait)
 			defer cancel()

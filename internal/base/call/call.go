@@ -83,6 +83,8 @@ type Source struct {
 	Token string `json:",omitempty" leveltest:"zero"`
 	// Subject is that of an issuer's token for an operator, whose calls make their own grants. It travels as the grant's.
 	Subject string `json:",omitempty" leveltest:"zero"`
+	// Key is the issuer's that has signed the token. Only the worker that has checked the token has it, since another may have older keys.
+	Key string `json:"-" leveltest:"zero"`
 }
 
 // A SourceKind is a kind of token.

@@ -4,17 +4,10 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
-	"time"
 
 	"paddock/api"
 	"paddock/internal/base/lease"
 )
-
-// UnorderedEpochs is the highest that earlier releases draw. Those above it only rise.
-const UnorderedEpochs = 1 << 52
-
-// EpochAt returns the least epoch that a revocation draws at that time.
-func EpochAt(t time.Time) uint64 { return UnorderedEpochs + uint64(max(t.UnixMicro(), 1)) }
 
 // ByName says whether the grant is for whichever tenant has the name when the request is sent.
 func (g Grant) ByName() bool {

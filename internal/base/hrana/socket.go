@@ -222,14 +222,14 @@ func AppendRefusal(b []byte, code, message string) []byte {
 	return appendError(b, sqlcall.NewError(code, message))
 }
 
-// HoldersIn returns the name in what [TokenAccepted] has made, or "".
-func HoldersIn(answer []byte) string {
-	var accepted struct{ Holders string }
+// HoldersIn returns the names in what [TokenAccepted] has made. Either may be "", and from release 0.6.0 the second is.
+func HoldersIn(answer []byte) (holders, holder string) {
+	var accepted struct{ Holders, Holder string }
 	_ = json.Unmarshal(answer, &accepted)
-	return accepted.Holders
+	return accepted.Holders, accepted.Holder
 }
 
-// TokenAccepted names those who hold such a token, if it is a tenant's. The name needs no escaping.
-func TokenAccepted(holders string) []byte {
-	return []byte(`{"holders":"` + holders + `","results":[],"baton":null,"base_url":null}`)
+// TokenAccepted names all who hold such a token, if it is a tenant's, and then this one's holder with its rights. Neither name needs escaping.
+func TokenAccepted(holders, holder string) []byte {
+	return []byte(`{"holders":"` + holders + `","holder":"` + holder + `","results":[],"baton":null,"base_url":null}`)
 }

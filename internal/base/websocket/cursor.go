@@ -123,7 +123,7 @@ func (c *cursor) respond(entries []byte) {
 
 // renew tells the writer of the socket's latest token, since the writer ends a cursor whose own has expired.
 func (c *cursor) renew() {
-	if g := c.greeting; c.by != nil && c.by != g && c.by.owner == g.owner {
+	if g := c.greeting; c.by != nil && c.by != g && g.renews(c.by) {
 		go c.Start(c.ctx, mux.Request[[]byte]{Tenant: c.Tenant, Token: g.token, Tag: trace.Tag{ID: c.call}, Body: hrana.Upkeep(sqlcall.RenewCursor)}, make(recheck, 1))
 	}
 }

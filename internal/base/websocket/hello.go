@@ -18,7 +18,13 @@ type greeting struct {
 	socket   *socket
 	token    []byte
 	accepted bool
-	owner    string // the socket's, once it is accepted
+	// Once it is accepted, owner is the socket's, and holder stands for whom the token was made, and for all that it allows.
+	owner, holder string
+}
+
+// renews says whether the token may take the place of an earlier one in a cursor that is open.
+func (g *greeting) renews(earlier *greeting) bool {
+	return g.accepted && g.owner == earlier.owner && g.holder == earlier.holder
 }
 
 func (s *socket) greet(token []byte) {
@@ -38,8 +44,9 @@ func (g *greeting) Answer(a mux.Answer) {
 	defer s.unlock()
 	s.calls--
 	if g.accepted = a.Status == http.StatusOK; g.accepted {
-		s.own(g.token, a.Body)
-		g.owner = s.owner
+		holders, holder := hrana.HoldersIn(a.Body)
+		s.own(g.token, holders)
+		g.owner, g.holder = s.owner, holder
 		for _, c := range s.cursors {
 			c.renew()
 		}
@@ -60,10 +67,10 @@ func helloError(why *api.Error) []byte {
 
 // own has the socket's memory count as its tenant's from now on. The answer to the token's check differs after
 // each revocation, so what earlier tokens hold is no part of that share.
-func (s *socket) own(token, answer []byte) {
+func (s *socket) own(token []byte, holders string) {
 	name, _, _ := bytes.Cut(s.Tenant, []byte(api.LeaseSeparator))
 	s.Memory.change(s.owner, -s.claimed)
-	s.owner, s.claimed = cmp.Or(hrana.HoldersIn(answer), string(name), string(token)), 0
+	s.owner, s.claimed = cmp.Or(holders, string(name), string(token)), 0
 }
 
 func (g *greeting) AnswerFrom(a mux.Answer, _ io.Reader, _ int64) { g.Answer(a) }
@@ -82,7 +89,7 @@ func (r recheck) AnswerFrom(a mux.Answer, _ io.Reader, _ int64) { r.Answer(a) }
 
 // recheck asks whether a hello's token has ended, or else the one that has renewed it. It releases the mutex while it waits.
 func (s *socket) recheck(g *greeting) *api.Error {
-	if s.greeting.owner == g.owner {
+	if s.greeting.renews(g) {
 		g = s.greeting
 	}
 	ended, token := make(recheck, 1), g.token

@@ -22,6 +22,8 @@ const (
 	// freeMemory is what a socket may hold as part of its connection. Any more is claimed in steps of that size.
 	freeMemory = 8 << 10
 	maxStreams = 4096
+	// maxHello is the limit of a first message.
+	maxHello = api.MaxToken + 512
 	// What each takes, apart from its JSON and its baton.
 	streamOverhead, requestOverhead = 256, 96
 )
@@ -125,7 +127,10 @@ type call struct {
 
 // claim brings the socket's part of the memory up to date, or closes it.
 func (s *socket) claim() {
-	need := s.held + s.textBytes + len(s.texts)*textOverhead + len(s.frames.partial) + len(s.behind) + s.conn.Unsent()
+	need := s.held + s.textBytes + len(s.texts)*textOverhead + len(s.behind) + s.conn.Unsent()
+	if s.greeting != nil { // or strangers could take the memory with parts of hellos
+		need += len(s.frames.partial)
+	}
 	need -= need % freeMemory
 	switch {
 	case need == s.claimed:
@@ -144,7 +149,7 @@ func (s *socket) Receive(in []byte) (used int) {
 	s.mu.Lock()
 	defer s.unlock()
 	for s.leaving == nil || s.refusing {
-		limit := freeMemory / 2
+		limit := maxHello
 		if s.greeting != nil {
 			limit = api.MaxRequestBytes
 		}

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -41,7 +42,7 @@ func TestOnlyAWholeTokenOfTheIssuersIsTaken(t *testing.T) {
 	now, i := time.Unix(1_800_000_000, 0), api.Issuer{URL: "https://issuer.invalid", Audience: "paddock", TenantClaim: "org"}
 	own, other := must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
 	edwards := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	keys := Keys{Set: must(usable(listed(jose.JSONWebKey{Key: own.Public(), KeyID: "k"}, jose.JSONWebKey{Key: edwards.Public(), KeyID: "k"})))}
+	keys := Keys{Set: usable(listed(jose.JSONWebKey{Key: own.Public(), KeyID: "k"}, jose.JSONWebKey{Key: edwards.Public(), KeyID: "k"}))}
 	verify := func(method jwt.SigningMethod, key any, changes jwt.MapClaims) (Identity, error) {
 		claims := jwt.MapClaims{"iss": i.URL, "aud": []string{"x", "paddock"}, "sub": "ann", "org": "acme", "iat": now.Unix(), "exp": now.Unix() + 60, "tid": "another's claim"}
 		maps.Copy(claims, changes)
@@ -66,10 +67,17 @@ func TestOnlyAWholeTokenOfTheIssuersIsTaken(t *testing.T) {
 	for _, wrong := range []jwt.MapClaims{
 		{"iss": i.URL + "/"}, {"aud": "x"}, {"aud": nil}, {"exp": now.Unix() - 1}, {"exp": nil}, {"iat": nil}, {"iat": now.Unix() + 120}, {"nbf": now.Unix() + 120},
 		{"sub": nil}, {"sub": "a\nb"}, {"org": nil}, {"org": []string{"acme"}}, {"org": "acme@closed"}, {"org": ".cluster"},
+		{"iat": int64(math.MaxInt64 - 1000)}, {"iat": 1e300}, {"nbf": 9.223372036e18}, {"nbf": "soon"}, {"exp": "NaN"},
+		{"sub": nil, "Sub": "ann"}, {"iat": nil, "IAT": now.Unix()}, {"exp": nil, "Exp": now.Unix() + 60}, {"aud": nil, "Aud": "paddock"}, {"iss": nil, "Iss": i.URL},
 	} {
 		if _, err := verify(jwt.SigningMethodES256, own, wrong); err == nil {
 			t.Errorf("a token with %v was taken", wrong)
 		}
+	}
+
+	// A map is written in the order of its names, so this one comes after "sub", to which package json would fold it.
+	if id, err := verify(jwt.SigningMethodES256, own, jwt.MapClaims{"ſub": "premium", "iſs": "other"}); err != nil || id.Subject != "ann" {
+		t.Errorf("claims in another case gave %+v and %v", id, err)
 	}
 
 	i.RightsClaim, i.Allow = "may", []string{"a:read", "b:read,insert"}
@@ -87,10 +95,21 @@ func TestOnlyPublicKeysForSignaturesAreKept(t *testing.T) {
 		jose.JSONWebKey{Key: good, KeyID: "private"}, jose.JSONWebKey{Key: good.Public(), KeyID: "encrypts", Use: "enc"},
 		jose.JSONWebKey{Key: []byte("shared"), KeyID: "symmetric"}, jose.JSONWebKey{Key: weak.Public(), KeyID: "weak"},
 	), json.RawMessage(`{"kty": "later"}`))
-	if _, err := usable(unfit); err == nil {
+	if (Keys{Set: usable(unfit)}).Check() == nil {
 		t.Error("a set with no fit key was taken")
 	}
-	if ids := (Keys{Set: must(usable(append(unfit, listed(jose.JSONWebKey{Key: good.Public(), KeyID: "good"})...)))}).IDs(); !slices.Equal(ids, []string{"good"}) {
+	if ids := (Keys{Set: usable(append(unfit, listed(jose.JSONWebKey{Key: good.Public(), KeyID: "good"})...))}).IDs(); !slices.Equal(ids, []string{"good"}) {
+		t.Errorf("it kept %q", ids)
+	}
+}
+
+func TestAListThatIsTooLongStillWithdrawsKeys(t *testing.T) {
+	var all []jose.JSONWebKey
+	for i := range 400 {
+		all = append(all, jose.JSONWebKey{Key: must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)).Public(), KeyID: fmt.Sprint(i)})
+	}
+	known, long := Keys{Set: usable(listed(all[0], all[399]))}, Keys{Set: usable(listed(all[1:]...))}
+	if ids := long.Bounded(known).IDs(); long.Check() == nil || !slices.Equal(ids, []string{"399"}) {
 		t.Errorf("it kept %q", ids)
 	}
 }
@@ -101,7 +120,8 @@ func TestAnIssuersAnswersAreBounded(t *testing.T) {
 		"too large": func(w http.ResponseWriter, _ *http.Request) {
 			fmt.Fprintf(w, `{"keys": [%s]}`, strings.Repeat(" ", maxAnswer))
 		},
-		"404": http.NotFound,
+		"404":     http.NotFound,
+		"no list": func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"error": "busy"}`) },
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Path == "/keys" {

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
@@ -30,10 +31,22 @@ type Keys struct {
 	Fetched time.Time `json:"fetched"` // no later than the issuer gave it
 }
 
-func (k Keys) parse() []jose.JSONWebKey {
-	var set jose.JSONWebKeySet
+// A key is one of a set, and its JSON.
+type key struct {
+	jose.JSONWebKey
+	text string // a part of the set's, so that to keep it takes no memory
+}
+
+func (k Keys) parse() (keys []key) {
+	var set struct{ Keys []json.RawMessage }
 	_ = json.Unmarshal([]byte(k.Set), &set) // Fetch has made it, and with no keys every token is refused
-	return set.Keys
+	for _, text := range set.Keys {
+		var parsed jose.JSONWebKey
+		if at := strings.Index(k.Set, string(text)); parsed.UnmarshalJSON(text) == nil {
+			keys = append(keys, key{parsed, k.Set[at : at+len(text)]})
+		}
+	}
+	return keys
 }
 
 // IDs lists the keys.
@@ -43,6 +56,34 @@ func (k Keys) IDs() []string {
 		ids = append(ids, key.KeyID)
 	}
 	return ids
+}
+
+// Has says whether the key of an [Identity] is among them.
+func (k Keys) Has(key string) bool { return strings.Contains(k.Set, key) }
+
+// Check refuses the keys of a new issuer, unless they can be used.
+func (k Keys) Check() error {
+	switch {
+	case len(k.Set) > maxKeysBytes:
+		return fmt.Errorf("its keys take over %d bytes", maxKeysBytes)
+	case len(k.parse()) == 0:
+		return fmt.Errorf("it lists no public key for signatures of the kinds RSA, with %d bits or more, ECDSA or Ed25519", minRSABits)
+	}
+	return nil
+}
+
+// Bounded returns the keys if the cluster record has room for them, and otherwise those of them that were known.
+func (k Keys) Bounded(known Keys) Keys {
+	if len(k.Set) <= maxKeysBytes {
+		return k
+	}
+	var kept []json.RawMessage
+	for _, key := range known.parse() {
+		if k.Has(key.text) {
+			kept = append(kept, json.RawMessage(key.text))
+		}
+	}
+	return Keys{usable(kept), k.Fetched}
 }
 
 // inTheClear says whether a URL has no TLS. It refuses one that anybody on the way could answer with keys of their own.
@@ -76,7 +117,7 @@ var client = &http.Client{
 	},
 }
 
-// Fetch asks an issuer where its keys are, and returns those that can check a signature. now is the time of the call.
+// Fetch asks an issuer where its keys are, and returns those that can check a signature, which may be none. now is the time of the call.
 func Fetch(ctx context.Context, issuerURL string, now time.Time) (Keys, error) {
 	local, err := inTheClear(issuerURL)
 	if err != nil {
@@ -97,8 +138,7 @@ func Fetch(ctx context.Context, issuerURL string, now time.Time) (Keys, error) {
 	if err != nil {
 		return Keys{}, fmt.Errorf("reading %s: %w", found.Keys, err)
 	}
-	set, err := usable(listed)
-	return Keys{set, now.UTC()}, err
+	return Keys{usable(listed), now.UTC()}, nil
 }
 
 // fetchSet leaves each key unread, since one of an unknown type would fail the whole set.
@@ -115,13 +155,19 @@ func fetchSet(ctx context.Context, from string) ([]json.RawMessage, error) {
 	if response.StatusCode != http.StatusOK {
 		return nil, errors.New(response.Status)
 	}
-	var set struct{ Keys []json.RawMessage }
-	err = json.NewDecoder(response.Body).Decode(&set)
-	return set.Keys, err
+	var set struct{ Keys json.RawMessage }
+	if err := json.NewDecoder(response.Body).Decode(&set); err != nil {
+		return nil, err
+	}
+	var keys []json.RawMessage
+	if json.Unmarshal(set.Keys, &keys) != nil {
+		return nil, errors.New(`its answer has no list named "keys"`)
+	}
+	return keys, nil
 }
 
 // usable returns the set of the public keys for signatures, without their certificates.
-func usable(listed []json.RawMessage) (string, error) {
+func usable(listed []json.RawMessage) string {
 	var set jose.JSONWebKeySet
 	for _, text := range listed {
 		var key jose.JSONWebKey
@@ -132,12 +178,6 @@ func usable(listed []json.RawMessage) (string, error) {
 			set.Keys = append(set.Keys, jose.JSONWebKey{Key: key.Key, KeyID: key.KeyID, Algorithm: key.Algorithm})
 		}
 	}
-	text, err := json.Marshal(set)
-	switch {
-	case len(set.Keys) == 0:
-		err = fmt.Errorf("it lists no public key for signatures of the kinds RSA, with %d bits or more, ECDSA or Ed25519", minRSABits)
-	case len(text) > maxKeysBytes:
-		err = fmt.Errorf("its keys take over %d bytes", maxKeysBytes)
-	}
-	return string(text), err
+	text, _ := json.Marshal(set) // of keys that have just been read
+	return string(text)
 }

@@ -2,14 +2,16 @@ package issuer
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/go-jose/go-jose/v4"
 	"github.com/golang-jwt/jwt/v5"
 
 	"paddock/api"
@@ -24,6 +26,8 @@ const (
 	// maxAhead is how far an issuer's clock may be ahead. For so long, a token may outlast a revocation.
 	maxAhead = time.Minute
 	maxText  = 255
+	// lastSecond is that of the year 9999. Later times would overflow.
+	lastSecond = 253402300799
 )
 
 // Check refuses an issuer's description that can't work, or contradicts itself.
@@ -53,36 +57,53 @@ func Check(i api.Issuer) error {
 // A Token is what some text says of itself, before anything has been checked.
 type Token struct {
 	text, keyID, algorithm string
-	claims                 jwt.RegisteredClaims
+	// The names of claims are case-sensitive, and those of a struct's fields would not be.
+	claims   jwt.MapClaims
+	issuer   string
+	audience []string
 }
 
 // Read says whether text is a JWT that names an issuer.
 func Read(text string) (t Token, is bool) {
-	parsed, _, err := jwt.NewParser().ParseUnverified(text, &t.claims)
+	t.claims = jwt.MapClaims{}
+	parsed, _, err := jwt.NewParser(jwt.WithJSONNumber()).ParseUnverified(text, t.claims)
 	if err != nil {
 		return t, false
 	}
 	t.text, t.algorithm = text, parsed.Method.Alg()
 	t.keyID, _ = parsed.Header["kid"].(string)
-	return t, t.claims.Issuer != ""
+	t.issuer, _ = t.claims.GetIssuer()
+	t.audience, _ = t.claims.GetAudience()
+	return t, t.issuer != ""
+}
+
+// time reads a claim, and says whether it is a number of seconds. One that is absurd comes out as [lastSecond], or 0.
+func (t Token) time(claim string) (time.Time, bool) {
+	seconds, err := strconv.ParseFloat(fmt.Sprint(t.claims[claim]), 64) // some issuers put it in quotes
+	if err != nil || math.IsNaN(seconds) {
+		return time.Time{}, false
+	}
+	return time.Unix(int64(min(max(seconds, 0), lastSecond)), 0), true
 }
 
 // IsFor says whether the token names that issuer and its audience.
 func (t Token) IsFor(i api.Issuer) bool {
-	return t.claims.Issuer == i.URL && slices.Contains(t.claims.Audience, i.Audience)
+	return t.issuer == i.URL && slices.Contains(t.audience, i.Audience)
 }
 
 func (t Token) String() string {
-	return fmt.Sprintf("the issuer %.200q and the audience %.200q", t.claims.Issuer, strings.Join(t.claims.Audience, " "))
+	return fmt.Sprintf("the issuer %.200q and the audience %.200q", t.issuer, strings.Join(t.audience, " "))
 }
 
 // Predates says whether the token claims to be from before those keys were fetched, so that its own should be among them.
 func (t Token) Predates(k Keys) bool {
-	return t.claims.IssuedAt == nil || t.claims.IssuedAt.Add(time.Second).Before(k.Fetched)
+	issued, has := t.time("iat")
+	return !has || issued.Add(time.Second).Before(k.Fetched)
 }
 
 // An Identity is what a valid token allows: a tenant, or else scopes.
 type Identity struct {
+	Key             string // that has signed it: see [Keys.Has]
 	Subject         string
 	Issued, Expires time.Time
 	Tenant          string
@@ -93,53 +114,52 @@ type Identity struct {
 // ErrUnknownKey means that later keys of the issuer's might take the token.
 var ErrUnknownKey = errors.New("none of its issuer's keys has signed it")
 
-// A keySet notes whether none of its keys has made a signature. An issuer may replace a key and keep its id, or give none.
-type keySet struct {
-	oidc.StaticKeySet
-	failed bool
-}
-
-func (s *keySet) VerifySignature(ctx context.Context, text string) ([]byte, error) {
-	payload, err := s.StaticKeySet.VerifySignature(ctx, text)
-	s.failed = err != nil
-	return payload, err
+// signer returns the key that has made the token's signature. An issuer may replace a key and keep its id, or give none.
+func (t Token) signer(keys Keys) (string, error) {
+	if !slices.Contains(algorithms, t.algorithm) {
+		return "", fmt.Errorf("its algorithm, %.20q, is none of %v", t.algorithm, algorithms)
+	}
+	signed, err := jose.ParseSignedCompact(t.text, []jose.SignatureAlgorithm{jose.SignatureAlgorithm(t.algorithm)})
+	if err != nil {
+		return "", err
+	}
+	for _, key := range keys.parse() {
+		if (t.keyID == "" || key.KeyID == t.keyID) && cmp.Or(key.Algorithm, t.algorithm) == t.algorithm {
+			if _, err := signed.Verify(key.Key); err == nil {
+				return key.text, nil
+			}
+		}
+	}
+	return "", ErrUnknownKey
 }
 
 // Verify checks a token's signature, issuer, audience and times.
-func (t Token) Verify(i api.Issuer, keys Keys, now time.Time) (Identity, error) {
-	if !slices.Contains(algorithms, t.algorithm) {
-		return Identity{}, fmt.Errorf("its algorithm, %.20q, is none of %v", t.algorithm, algorithms)
-	}
-	var candidates keySet
-	for _, key := range keys.parse() {
-		if (t.keyID == "" || key.KeyID == t.keyID) && cmp.Or(key.Algorithm, t.algorithm) == t.algorithm {
-			candidates.PublicKeys = append(candidates.PublicKeys, key.Key)
-		}
-	}
-	config := oidc.Config{ClientID: i.Audience, SupportedSigningAlgs: algorithms, Now: func() time.Time { return now }}
-	verified, err := oidc.NewVerifier(i.URL, &candidates, &config).Verify(context.Background(), t.text)
-	if candidates.failed {
-		return Identity{}, ErrUnknownKey
-	} else if err != nil {
+func (t Token) Verify(i api.Issuer, keys Keys, now time.Time) (id Identity, err error) {
+	if id.Key, err = t.signer(keys); err != nil {
 		return Identity{}, err
 	}
-	id := Identity{Subject: verified.Subject, Issued: verified.IssuedAt, Expires: verified.Expiry}
+	id.Subject, _ = t.claims.GetSubject()
+	id.Issued, _ = t.time("iat")
+	id.Expires, _ = t.time("exp")
+	notBefore, read := t.time("nbf")
 	switch {
+	case !t.IsFor(i):
+		return Identity{}, fmt.Errorf("it has %v", t)
 	case api.CheckSubject("", id.Subject) != nil:
 		return Identity{}, fmt.Errorf(`its claim "sub" is missing, or is no plain text of up to %d bytes`, api.MaxSubject)
-	case id.Issued.Unix() <= 0:
-		return Identity{}, errors.New(`it lacks the claim "iat"`)
-	case id.Issued.After(now.Add(maxAhead)), t.claims.NotBefore != nil && t.claims.NotBefore.After(now.Add(maxAhead)):
+	case id.Issued.Unix() <= 0, id.Expires.Unix() <= 0:
+		return Identity{}, errors.New(`it lacks the claim "iat" or "exp"`)
+	case !read && t.claims["nbf"] != nil:
+		return Identity{}, errors.New(`its claim "nbf" is no time`)
+	case id.Expires.Before(now):
+		return Identity{}, fmt.Errorf("it expired at %s", id.Expires.UTC().Format(time.RFC3339))
+	case id.Issued.After(now.Add(maxAhead)), notBefore.After(now.Add(maxAhead)):
 		return Identity{}, errors.New("its time has yet to come")
 	}
-	var claims map[string]any
-	if err := verified.Claims(&claims); err != nil {
-		return Identity{}, err
-	}
 	if i.ScopeClaim != "" {
-		id.Scopes, err = scopesIn(claims, i)
+		id.Scopes, err = scopesIn(t.claims, i)
 	} else {
-		id.Tenant, id.Rights, err = tenantIn(claims, i)
+		id.Tenant, id.Rights, err = tenantIn(t.claims, i)
 	}
 	return id, err
 }

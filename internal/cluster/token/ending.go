@@ -2,9 +2,12 @@ package token
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/base64"
 	"slices"
 	"strconv"
 
+	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/clusterid"
 )
@@ -19,6 +22,7 @@ type Ending struct {
 	Origin clusterid.ID    `json:"origin,omitzero"` // of a key
 	Next   int             `json:"next,omitempty"`  // the admin token's generation afterwards, or the signing key
 
+	// The removal of an issuer has its [nameOf] as the ID, and a cutoff as the epoch. Release 0.6.0 passes those on, but gives neither.
 	Tenant string `json:"tenant,omitempty"`
 	ID     string `json:"id,omitempty"`
 	Born   uint64 `json:"born,omitempty"`  // the lease that created it
@@ -38,8 +42,8 @@ func Latest(most int, lists ...[]Ending) []Ending {
 	return all[max(len(all)-most, 0):]
 }
 
-// EndedSince returns what one change has ended for good.
-func (r Ring) EndedSince(before Ring, at int64) (ended []Ending) {
+// EndedSince returns what one change has ended for good. The cutoff is 0 if the time isn't known.
+func (r Ring) EndedSince(before Ring, at int64, cutoff uint64) (ended []Ending) {
 	if r.Admin != before.Admin {
 		ended = append(ended, Ending{At: at, Kind: call.AdminToken, Number: before.Admin, Next: r.Admin})
 	}
@@ -50,7 +54,7 @@ func (r Ring) EndedSince(before Ring, at int64) (ended []Ending) {
 	}
 	for _, i := range before.Issuers {
 		if r.issuer(i.ID) == nil {
-			ended = append(ended, Ending{At: at, Kind: call.IssuedToken, Number: i.ID})
+			ended = append(ended, Ending{At: at, Kind: call.IssuedToken, Number: i.ID, ID: nameOf(i.Issuer), Epoch: cutoff})
 		}
 	}
 	for _, key := range r.Retired {
@@ -61,6 +65,23 @@ func (r Ring) EndedSince(before Ring, at int64) (ended []Ending) {
 		}
 	}
 	return ended
+}
+
+// nameOf stands for the tokens that are an issuer's, however often it is added.
+func nameOf(i api.Issuer) string {
+	sum := sha256.Sum256([]byte(i.URL + "\x00" + i.Audience))
+	return base64.RawURLEncoding.EncodeToString(sum[:12])
+}
+
+// LastRemoval returns the cutoff of an issuer's last, or 0 if it has had none. One that doesn't say when it was, or whose, counts as of now.
+func LastRemoval(i api.Issuer, endings []Ending, now uint64) (cutoff uint64) {
+	name := nameOf(i)
+	for _, e := range endings {
+		if e.Kind == call.IssuedToken && cmp.Or(e.ID, name) == name {
+			cutoff = max(cutoff, cmp.Or(e.Epoch, now))
+		}
+	}
+	return min(cutoff, now)
 }
 
 // Follows says whether e also ends the tokens that another ending of its tenant's name has left in force. An undelete gives a tenant a new id.

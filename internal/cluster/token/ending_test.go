@@ -32,7 +32,7 @@ func TestEndingsLeaveAnEarlierRingOnlyWhatIsStillInForce(t *testing.T) {
 			case 4:
 				ring.Revoke(name)
 			}
-			earlier, endings = append(earlier, before), append(endings, ring.EndedSince(before, 0)...)
+			earlier, endings = append(earlier, before), append(endings, ring.EndedSince(before, 0, 0)...)
 		}
 		if same := ring; same.End(endings) {
 			t.Fatalf("the latest ring became %+v", same)
@@ -69,7 +69,7 @@ func TestRetiringANewClustersKeySparesABackupsOfThatNumber(t *testing.T) {
 	if err := own.Retire(fmt.Sprint(0)); err != nil {
 		t.Fatal(err)
 	}
-	if restored := (Ring{}).Restored(clusterid.Draw(), true); restored.End(own.EndedSince(before, 0)) || !slices.Contains(restored.Older, 0) {
+	if restored := (Ring{}).Restored(clusterid.Draw(), true); restored.End(own.EndedSince(before, 0, 0)) || !slices.Contains(restored.Older, 0) {
 		t.Errorf("the ring is %+v", restored)
 	}
 }
@@ -95,7 +95,7 @@ func TestAnOldRecordRevivesNoIssuer(t *testing.T) {
 	}
 	after, old := before, before
 	after.RemoveIssuers(func(i Issuer) bool { return i.ID == 1 })
-	old.End(after.EndedSince(before, 1))
+	old.End(after.EndedSince(before, 1, 0))
 	if old.Check(call.Source{Kind: call.IssuedToken, Number: 1}) == nil || old.Check(call.Source{Kind: call.IssuedToken, Number: 2}) != nil {
 		t.Errorf("the old ring has %+v", old.Issuers)
 	}

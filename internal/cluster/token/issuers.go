@@ -20,6 +20,8 @@ type Issuer struct {
 	api.Issuer
 	ID   int         `json:"id"` // random, as a named token's is
 	Keys issuer.Keys `json:"keys"`
+	// Cutoff ends its tokens from before then. Release 0.6.0 ignores it, and drops it if it changes the ring.
+	Cutoff uint64 `json:"cutoff,omitempty"`
 }
 
 // AddIssuer puts one in force, unless that has happened already.
@@ -41,6 +43,16 @@ func (r *Ring) RemoveIssuers(matches func(Issuer) bool) bool {
 	before := len(r.Issuers)
 	r.Issuers = slices.DeleteFunc(slices.Clone(r.Issuers), matches)
 	return len(r.Issuers) < before
+}
+
+// CutOff ends the tokens that some issuers have made so far.
+func (r *Ring) CutOff(matches func(Issuer) bool, cutoff uint64) {
+	r.Issuers = slices.Clone(r.Issuers)
+	for i := range r.Issuers {
+		if matches(r.Issuers[i]) {
+			r.Issuers[i].Cutoff = cutoff
+		}
+	}
 }
 
 // SetKeys gives an issuer later keys.
@@ -91,6 +103,9 @@ func (a *Authority) verifyIssued(t issuer.Token, ring *Ring) (v verified, _ erro
 	if err != nil {
 		return v, err
 	}
+	if a.mustAskFirst(from) {
+		return v, &unknownKeyError{t, from}
+	}
 	keys := a.KeysOf(from)
 	id, err := t.Verify(from.Issuer, keys, a.Clock.Now())
 	if errors.Is(err, issuer.ErrUnknownKey) {
@@ -98,9 +113,12 @@ func (a *Authority) verifyIssued(t issuer.Token, ring *Ring) (v verified, _ erro
 	} else if err != nil {
 		return v, err
 	}
+	if call.EpochAt(id.Issued) < from.Cutoff {
+		return v, errors.New("since it was made, its issuer was removed, or the cluster has gone back to a backup or a copy: ask the issuer for a new one")
+	}
 	v.keys, v.Tenant, v.Expires = keys.Set, id.Tenant, id.Expires.Unix()
 	v.Subject, v.Rights, v.Issued = id.Subject, id.Rights, call.EpochAt(id.Issued)
-	v.Source = call.Source{Kind: call.IssuedToken, Number: from.ID, Expires: v.Expires, Token: issuerPrefix + from.URL}
+	v.Source = call.Source{Kind: call.IssuedToken, Number: from.ID, Expires: v.Expires, Token: issuerPrefix + from.URL, Key: id.Key}
 	if id.Tenant == "" {
 		v.Source.Subject = id.Subject
 		v.takeScopes(&Named{NamedToken: api.NamedToken{Scopes: id.Scopes}})

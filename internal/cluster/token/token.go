@@ -35,7 +35,7 @@ import (
 const (
 	cacheSize = 1 << 18
 	maxKeys   = 1 << 10
-	maxLength = 8 << 10
+	maxLength = api.MaxToken
 )
 
 // Claims are what a valid token allows. Exactly one of Grant.Admin, Monitor and Tenant is set, or else
@@ -112,7 +112,7 @@ func (a *Authority) stillHolds(v *verified, ring *Ring) bool {
 		return v.origin == ring.origin(v.Source)
 	}
 	from := ring.issuer(v.Source.Number)
-	return from != nil && a.KeysOf(from).Set == v.keys
+	return from != nil && a.KeysOf(from).Set == v.keys && v.Issued >= from.Cutoff
 }
 
 type keyName struct {
@@ -125,6 +125,7 @@ type keyName struct {
 // a token that may be newer than its own.
 func New(secret []byte, refresh func(context.Context) (Ring, error)) *Authority {
 	a := &Authority{secret: secret, cache: hint.New[[sha256.Size]byte, verified](cacheSize), keys: hint.New[keyName, ed25519.PrivateKey](maxKeys)}
+	a.fetches.began = clock.Uptime()
 	a.stored.read, a.stored.turn = refresh, make(chan struct{}, 1)
 	a.SetRing(Ring{})
 	return a
@@ -133,9 +134,7 @@ func New(secret []byte, refresh func(context.Context) (Ring, error)) *Authority 
 // SetRing puts a new ring in force.
 func (a *Authority) SetRing(r Ring) {
 	a.ring.Store(&r)
-	for w := range a.watches.Range {
-		a.look(w.(*watch))
-	}
+	a.lookAtAll()
 }
 
 // Admin returns the admin token of the given generation.
@@ -234,9 +233,9 @@ func (a *Authority) CheckUnsure(text []byte) (Claims, error) {
 // Recheck refuses a token that has ended since it was checked, here or by another worker.
 func (a *Authority) Recheck(s call.Source) error {
 	if ring := a.ring.Load(); ring.Version > s.Checked || slices.Contains(ring.overruled, call.Source{Kind: s.Kind, Number: s.Number}) {
-		return cmp.Or(ring.Check(s), a.checkExpiry(s))
+		return cmp.Or(ring.Check(s), a.checkExpiry(s), a.CheckKey(s))
 	}
-	return a.checkExpiry(s)
+	return cmp.Or(a.checkExpiry(s), a.CheckKey(s))
 }
 
 func (a *Authority) checkExpiry(s call.Source) error {

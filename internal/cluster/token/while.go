@@ -16,7 +16,7 @@ type watch struct {
 	stop   context.CancelCauseFunc
 }
 
-// While returns a context for work that a token has ordered. It is cancelled by the [Authority.SetRing] that ends the token.
+// While returns a context for work that a token has ordered. It is cancelled by the [Authority.SetRing] or the fetch of keys that ends the token.
 func (a *Authority) While(ctx context.Context, s call.Source) (context.Context, context.CancelFunc) {
 	ctx, stop := context.WithCancelCause(call.WithSource(ctx, s))
 	w := &watch{s, stop}
@@ -25,6 +25,12 @@ func (a *Authority) While(ctx context.Context, s call.Source) (context.Context, 
 	return ctx, func() {
 		a.watches.Delete(w)
 		stop(nil)
+	}
+}
+
+func (a *Authority) lookAtAll() {
+	for w := range a.watches.Range {
+		a.look(w.(*watch))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -15,6 +16,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/base/stack"
 	"paddock/internal/base/stock"
 	"paddock/internal/base/txn"
@@ -47,6 +49,7 @@ type Config struct {
 type Server struct {
 	Config
 	views             views
+	cursors           call.Renewals
 	opening, underWay *semaphore.Weighted
 	requests          prometheus.Counter
 }
@@ -90,6 +93,7 @@ type read struct {
 
 	name              string
 	grant             call.Grant
+	source            *atomic.Pointer[call.Source] // of a cursor's latest token, if that expires
 	sql               *engine.Request
 	arrived, reported time.Time
 	checked           time.Time
@@ -111,6 +115,13 @@ func (r *read) serve(ctx context.Context) {
 		return
 	}
 	r.requests.Inc()
+	if r.Op == call.Cursor && r.grant.Source.Expires != 0 {
+		var forget func()
+		r.source, forget = r.cursors.Open(r.Request)
+		defer forget()
+	} else if r.SQL.Purpose == sqlcall.RenewCursor {
+		r.cursors.Renew(r.Request)
+	}
 	var last []byte
 	if err = v.pages.Key().Withdrawn(); err == nil { // SQLite may have the pages that it needs
 		last, err = r.run(ctx, v)
@@ -229,7 +240,11 @@ func (r *read) run(caller context.Context, v *view) (last []byte, _ error) {
 
 // recheck comes before each part of an answer, since the request may have waited or run for minutes.
 func (r *read) recheck(ctx context.Context) error {
-	if err := r.Tokens.Recheck(r.grant.Source); err != nil || time.Since(r.checked) <= recheckEvery {
+	source := r.grant.Source
+	if r.source != nil {
+		source = *r.source.Load()
+	}
+	if err := r.Tokens.Recheck(source); err != nil || time.Since(r.checked) <= recheckEvery {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, 4*recheckEvery)

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"paddock/internal/base/call"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/placement"
 	"paddock/internal/base/slowlog"
@@ -63,7 +64,7 @@ type Host struct {
 	handovers         handovers
 	relief            relief
 	successors        sync.Map // tenant's name → *lease.Route, during a handover and for a moment after
-	cursors           sync.Map // cursorName → [attempt.renewed]
+	cursors           call.Renewals
 
 	fleet    atomic.Pointer[[]replication.Worker]
 	zones    atomic.Pointer[placement.Zones]

@@ -3,8 +3,6 @@ package tenant
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
-	"time"
 
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
@@ -17,21 +15,16 @@ import (
 // A head whose Publish failed may have won, so none may go back behind it.
 var errLaterCheckpoint = errors.New("the tenant's files are damaged, and its last checkpoint hasn't been published")
 
-// epochAfter goes by the time, or by chance if the clock is behind, so that a tenant that has gone back passes the epochs that it had, and meets none.
-func epochAfter(last uint64) uint64 {
-	if now := call.EpochAt(time.Now()); now > last {
-		return now
-	}
-	return last + 1 + rand.Uint64N(1<<20)
-}
-
-// endTokens ends a subject's, or with none all.
-func endTokens(s *Settings, subject string) {
-	epoch := epochAfter(max(s.Epoch, s.Revoked.Latest()))
-	if subject == "" {
-		s.Epoch, s.Revoked = epoch, ""
-	} else {
-		s.Revoked = s.Revoked.With(subject, epoch)
+// endTokens ends a subject's, or with none all. Epochs rise, except that the end of all tokens undoes what a fast clock has
+// left. That revives none: the tenant's own must have the very epoch, and an issuer's are from before the cutoff.
+func endTokens(s *Settings, subject string, cutoff uint64) {
+	switch last := max(s.Epoch, s.Revoked.Latest()); {
+	case subject != "":
+		s.Revoked = s.Revoked.With(subject, call.EpochAfter(max(s.Epoch, s.Revoked.Epoch(subject)), cutoff))
+	case call.Misdated(last, cutoff):
+		s.Epoch, s.Revoked = cutoff, ""
+	default:
+		s.Epoch, s.Revoked = call.EpochAfter(last, cutoff), ""
 	}
 }
 
@@ -44,18 +37,22 @@ func revoke(ctx context.Context, a *attempt) (call.Answer, error) {
 }
 
 func revokeOf(ctx context.Context, a *attempt, subject string) (call.Answer, error) {
+	cutoff, err := call.Cutoff(ctx, a.host.cfg.Clock)
+	if err != nil {
+		return call.Answer{}, err
+	}
 	if a.d != nil {
 		if err := a.t.settings.Load().Revoked.CheckRoom(subject); err != nil {
 			return call.Answer{}, err
 		}
-		if answer, err := a.reconfigure(ctx, func(s *Settings) { endTokens(s, subject) }); !damaged(err) {
+		if answer, err := a.reconfigure(ctx, func(s *Settings) { endTokens(s, subject, cutoff) }); !damaged(err) {
 			return answer, err
 		}
 	}
 	if err := a.t.tenure.AwaitClaim(ctx); err != nil {
 		return call.Answer{}, err
 	}
-	if err := a.t.do(ctx, lifecycle.Republish, func() error { return a.t.revokeAsStored(ctx, subject) }); err != nil {
+	if err := a.t.do(ctx, lifecycle.Republish, func() error { return a.t.revokeAsStored(ctx, subject, cutoff) }); err != nil {
 		return call.Answer{}, err
 	}
 	return a.host.describe(a.t.name, a.t.tenure.Head())
@@ -63,7 +60,7 @@ func revokeOf(ctx context.Context, a *attempt, subject string) (call.Answer, err
 
 // revokeAsStored reads no file, and so has no receipt: another attempt revokes again. It publishes the same
 // content with a new epoch, and logs that only if the log would undo it. So a tenant whose head has every commit stays one.
-func (t *tenant) revokeAsStored(ctx context.Context, subject string) error {
+func (t *tenant) revokeAsStored(ctx context.Context, subject string, cutoff uint64) error {
 	content := t.tenure.Head().Content
 	if d := t.data.Load(); d != nil && d.state.Checkpointed() > content.TXID {
 		return errLaterCheckpoint
@@ -82,7 +79,7 @@ func (t *tenant) revokeAsStored(ctx context.Context, subject string) error {
 	if err := stored.Revoked.CheckRoom(subject); err != nil {
 		return err
 	}
-	endTokens(&stored, subject)
+	endTokens(&stored, subject, cutoff)
 	if err := t.logEpochs(logged, &stored); err != nil {
 		return err
 	}

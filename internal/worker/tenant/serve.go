@@ -146,7 +146,7 @@ func (a *attempt) run(ctx context.Context) (outcome, error) {
 		return a.renewableCursor(ctx)
 	}
 	if a.SQL.Purpose == sqlcall.RenewCursor {
-		a.renewCursor()
+		a.host.cursors.Renew(a.Request)
 	}
 	return a.pipeline(ctx, a.Body, a.Room[:0], nil)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"paddock/api"
+	"paddock/internal/base/call"
 	"paddock/internal/cluster"
 	"paddock/internal/cluster/issuer"
 	"paddock/internal/cluster/token"
@@ -37,11 +38,21 @@ func (f *Fleet) AddIssuer(ctx context.Context, wanted api.Issuer) (known api.Kno
 	fetching, cancel := context.WithTimeout(ctx, issuerWait)
 	defer cancel()
 	keys, err := issuer.Fetch(fetching, wanted.URL, f.Tokens.Clock.Now())
-	if err != nil {
+	if err = cmp.Or(err, keys.Check()); err != nil {
 		return known, api.Errorf(api.BadRequest, "the issuer was not added, since this worker can't get its keys: %.500s", err)
 	}
+	now, err := call.Cutoff(ctx, f.Tokens.Clock)
+	if err != nil {
+		return known, err
+	}
 	added := token.Issuer{Issuer: wanted, ID: 1 + rand.IntN(1<<52), Keys: keys}
-	_, _, err = f.endTokens(ctx, onRing(func(r *token.Ring) error { return r.AddIssuer(added) }))
+	_, _, err = f.endTokens(ctx, func(r *cluster.Record) error {
+		added.Cutoff = r.CutoffOf(wanted, f.Node.Endings(), now)
+		return onRing(func(r *token.Ring) error { return r.AddIssuer(added) })(r)
+	})
+	if err == nil {
+		call.Outwait(ctx, f.Tokens.Clock, added.Cutoff)
+	}
 	return f.describeIssuer(&added), err
 }
 
@@ -52,6 +63,9 @@ func (f *Fleet) RemoveIssuer(ctx context.Context, url, audience string) error {
 		found = r.RemoveIssuers(func(i token.Issuer) bool { return i.URL == url && cmp.Or(audience, i.Audience) == i.Audience }) || found
 		return nil
 	}))
+	if found {
+		call.Outwait(ctx, f.Tokens.Clock, f.Records.Current().LastCutoff())
+	}
 	if err := cmp.Or(err, api.Untold(untold)); err != nil || found {
 		return err
 	}

@@ -29,7 +29,7 @@ func (t *Tenants) revoke(ctx context.Context, name, subject string) error {
 	if subject != "" {
 		body = subject
 	}
-	began := time.Now()
+	began := time.Now() //nolint:forbidigo // only for how long the call has waited
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
 	if _, err := t.change(ctx, began, name, call.Revoke, body); err != nil {
@@ -40,7 +40,9 @@ func (t *Tenants) revoke(ctx context.Context, name, subject string) error {
 		return api.Errorf(api.OutcomeUnknown, "the tokens are revoked, but only storage knows that, so try again: %v", err)
 	}
 	if ending, known := endingOf(name, subject, after.Head, t.Fleet.Tokens.Clock.Now().UnixMilli()); known && ending.Epoch > call.UnorderedEpochs {
-		t.Fleet.Node.SpreadEndings(ctx, ending)
+		if t.Fleet.Node.SpreadEndings(ctx, ending); t.Fleet.hasTenantsIssuer() {
+			call.Outwait(ctx, t.Fleet.Tokens.Clock, ending.Epoch)
+		}
 	}
 	return nil
 }
@@ -64,6 +66,11 @@ func (t *Tenants) AcceptLoss(ctx context.Context, _ string, which api.AcceptLoss
 		}
 		return nil
 	})
+	if err == nil && (which.Stores || t.Fleet.Records.Current().WentBack()) && t.Fleet.hasTenantsIssuer() {
+		if err = t.Fleet.endIssuedTokens(ctx); err != nil {
+			err = fmt.Errorf("an issuer's tokens may open the tenant of a name's other holder: %w", err)
+		}
+	}
 	if err != nil {
 		return accepted, api.Errorf(api.OutcomeUnknown, "the loss was accepted, but %v. Try again", err)
 	}
@@ -72,8 +79,15 @@ func (t *Tenants) AcceptLoss(ctx context.Context, _ string, which api.AcceptLoss
 
 func (t *Tenants) revokeAgain(ctx context.Context, ending token.Ending) error {
 	state, err := t.state(ctx, ending.Tenant)
-	if stored, known := endingOf(ending.Tenant, ending.Subject, state.Head, 0); err != nil || !known || !ending.Follows(stored) {
+	stored, known := endingOf(ending.Tenant, ending.Subject, state.Head, 0)
+	if err != nil || !known {
 		return err
+	}
+	if stored.Epoch != ending.Epoch && call.Misdated(stored.Epoch, call.EpochAt(t.Fleet.Tokens.Clock.Now())) { // so a lower epoch may have followed it
+		return t.revoke(ctx, ending.Tenant, ending.Subject)
+	}
+	if !ending.Follows(stored) {
+		return nil
 	}
 	if now, err := t.validity(ctx, ending.Tenant); err == nil && now.Floor(ending.Subject) >= ending.Epoch { // its log has kept the revocation
 		return nil

@@ -76,6 +76,7 @@ func (t *Tenants) kept(ctx context.Context, name string) ([]deleted.Tenant, erro
 // Undelete makes a new tenant with a deleted one's content. It has a new id, so that neither the old tokens
 // nor a request that was in doubt at the deletion can reach it (E6).
 func (t *Tenants) Undelete(ctx context.Context, name string, order api.Undelete) (made api.Tenant, err error) {
+	defer t.outwaitCreation(ctx, &made)
 	defer t.keepGroup(ctx, &made, &err)
 	as := cmp.Or(order.As, name)
 	if err := CheckName(as); err != nil {

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"net"
 	"net/http"
 
@@ -23,10 +24,10 @@ type Caller struct {
 	Request trace.ID
 }
 
-// Event returns one that the caller has caused.
+// Event returns one that the caller has caused. If the call names no tenant, it is about that of the token.
 func (c Caller) Event(action, tenant, detail string, status int) api.AuditEvent {
 	host, _, _ := net.SplitHostPort(c.From.String())
-	action, tenant, detail = redact.Tokens(action), redact.Tokens(tenant), redact.Tokens(detail)
+	action, tenant, detail = redact.Tokens(action), redact.Tokens(cmp.Or(tenant, c.Tenant)), redact.Tokens(detail)
 	return api.AuditEvent{
 		Token: c.Who(), Subject: c.Subject, From: host, Status: status, Detail: detail, RequestIDs: c.Request.String(),
 		Action: action[:min(len(action), maxPath)], Tenant: tenant[:min(len(tenant), maxPath)],

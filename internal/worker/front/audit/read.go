@@ -93,7 +93,7 @@ func once(events []api.AuditEvent) []api.AuditEvent {
 
 // concerns says whether an event is the tenant's own, or that of a call that made it from another, or tried SQL on it.
 func concerns(e api.AuditEvent, tenant string) bool {
-	if e.Tenant == tenant {
+	if e.Tenant == tenant || e.Tenant == "" && e.Token == "tenant:"+tenant { // as release 0.6.0 records a URL without the name
 		return true
 	}
 	var body struct {

@@ -147,7 +147,7 @@ func (r *request) conclude(answer call.Answer, err error) {
 			loop.Expect()
 		}
 		r.endAudit(nil)
-		r.end(answer, nil)
+		r.end(r.whileKeyHolds(answer), nil)
 	}
 }
 

@@ -1,7 +1,10 @@
 package entry
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
+	"io"
 	"time"
 
 	"paddock/internal/base/call"
@@ -51,7 +54,19 @@ func (r *request) checkToken() {
 	default:
 		name = fmt.Sprint(r.Grant.ID, "/", r.Grant.Epoch)
 	}
-	r.end(call.Answer{Body: hrana.TokenAccepted(name)}, nil)
+	holder := sha256.Sum256(fmt.Appendf(nil, "%q %#v", r.caller.Tenant, r.Grant.Holder()))
+	r.end(call.Answer{Body: hrana.TokenAccepted(name, hex.EncodeToString(holder[:16]))}, nil)
+}
+
+// whileKeyHolds cuts a long answer short once an issuer has withdrawn the key of its token. A writer on another worker doesn't know that key.
+func (r *request) whileKeyHolds(answer call.Answer) call.Answer {
+	if rest := answer.Rest; rest != nil && r.Grant.Source.Key != "" {
+		tokens, source := r.entry.Tokens, r.Grant.Source
+		answer.Rest = func(to io.Writer) error {
+			return rest(call.GuardedWriter{Writer: to, Check: func() error { return tokens.CheckKey(source) }})
+		}
+	}
+	return answer
 }
 
 // A guardedUpload ends when its token does.

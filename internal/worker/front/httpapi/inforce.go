@@ -56,16 +56,3 @@ func (b *guardedBody) Read(p []byte) (int, error) {
 	}
 	return n, err
 }
-
-// A guardedWriter takes nothing once its check fails.
-type guardedWriter struct {
-	io.Writer
-	check func() error
-}
-
-func (w guardedWriter) Write(p []byte) (int, error) {
-	if err := w.check(); err != nil {
-		return 0, err
-	}
-	return w.Writer.Write(p)
-}

@@ -61,7 +61,7 @@ func (s *Server) serveQuery(w *exchange, r *http.Request, fix *api.Fix, body any
 	httpconn.Stream(w.x, func(to io.Writer) error { // which outlasts the handler
 		ctx, stop := s.Tokens.While(connected, source)
 		defer stop()
-		return run.Stream(ctx, guardedWriter{to, func() error { return s.Tokens.Recheck(source) }})
+		return run.Stream(ctx, call.GuardedWriter{Writer: to, Check: func() error { return s.Tokens.Recheck(source) }})
 	}, run.Abandon)
 	return nil
 }

@@ -188,7 +188,7 @@ func (s *Server) exportTenant(w *exchange, r *http.Request) error {
 	answer, err := s.Tenants.Export(call.WithSource(httpconn.Context(w.x), source), subject(r), at) // its rest outlasts the handler
 	if rest := answer.Rest; rest != nil {
 		answer.Rest = func(to io.Writer) error {
-			return rest(guardedWriter{to, func() error { return s.Tokens.Recheck(source) }})
+			return rest(call.GuardedWriter{Writer: to, Check: func() error { return s.Tokens.Recheck(source) }})
 		}
 	}
 	if answer, err = deliverable(w.x, answer, err); err == nil {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"paddock/internal/base/backoff"
+	"paddock/internal/base/call"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
@@ -124,7 +125,7 @@ func (p *Provisioner) try(ctx context.Context, name string, state storage.State,
 	fresh.Born = state.Promised + 1 // of rivals that saw the same state, at most one gets it
 	head, err := p.storage.Claim(ctx, name, fresh.Born)
 	if err == nil && head.Born != 0 {
-		fresh.Settings, err = settings.OfSuccessor(fresh.Settings, time.Now())
+		fresh.Settings, err = p.ofSuccessor(ctx, fresh.Settings)
 	}
 	if err == nil && head.Cold() && !taken(head) {
 		fresh.Manifest, err = p.withKey(ctx, name, fresh, from)
@@ -152,6 +153,14 @@ func (p *Provisioner) try(ctx context.Context, name string, state storage.State,
 		return head, err
 	}
 	return p.replaceTombstone(ctx, name, head, unswept, fresh, from)
+}
+
+func (p *Provisioner) ofSuccessor(ctx context.Context, first []byte) ([]byte, error) {
+	cutoff, err := call.Cutoff(ctx, p.cache.Clock())
+	if err != nil {
+		return first, err
+	}
+	return settings.OfSuccessor(first, cutoff)
 }
 
 // withKey returns a new tenant's manifest, with any key that it is to have. It follows each claim, since a shred
@@ -184,9 +193,9 @@ func (p *Provisioner) awaitRivals(ctx context.Context, name string) (storage.Sta
 			return state, contested(name, ctx.Err())
 		}
 		if state.Promised > last.Promised || state.Head.Compare(last.Head.Version) > 0 || since.IsZero() {
-			last, since = last.Merge(state), time.Now()
+			last, since = last.Merge(state), time.Now() //nolint:forbidigo // only for a duration
 		}
-		if err != nil || state.Head.Exists() || time.Since(since).Seconds() >= share*due(state).Seconds() {
+		if err != nil || state.Head.Exists() || time.Since(since).Seconds() >= share*due(state).Seconds() { //nolint:forbidigo // likewise
 			return state, err
 		}
 		ctxtime.Sleep(ctx, rivalPolls.Pause(polls))

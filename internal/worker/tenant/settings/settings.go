@@ -76,10 +76,10 @@ func First(m migrate.Membership, at migrate.Progress, limits api.Limits) []byte 
 }
 
 // OfSuccessor returns a new tenant's first settings, for a name that has had a tenant before. An issuer's tokens go by
-// the name, so those from until now are ended, and with them any that the earlier tenant had revoked.
-func OfSuccessor(first []byte, now time.Time) ([]byte, error) {
+// the name, so those from before the cutoff are ended, and with them any that the earlier tenant had revoked.
+func OfSuccessor(first []byte, cutoff uint64) ([]byte, error) {
 	s, err := Read(first)
-	s.Epoch = call.EpochAt(now)
+	s.Epoch = cutoff
 	return s.Encode(), err
 }
 
