@@ -118,7 +118,7 @@ func TestAChangeOfSchemaIsAuditedEvenIfItsWriterCrashes(t *testing.T) {
 	s.must(s.WaitReady(t.Context()))
 	s.awaitAudited("DROP TRIGGER posted")
 
-	log := s.operator().Prints(`tenant:acme  -  (200|504)  "SCHEMA" by "app" for "mallory"  "CREATE VIEW long .*; DROP TRIGGER posted; CREATE TRIGGER posted`, "audit --tenant acme")
+	log := s.operator().Prints(`tenant:acme  -  (200|504)  "SCHEMA" by "app" for "mallory" on "acme"  "CREATE VIEW long .*; DROP TRIGGER posted; CREATE TRIGGER posted`, "audit --tenant acme")
 	if !strings.Contains(log, "CREATE TABLE entries") || !strings.Contains(log, "INSERT INTO sqlite_schema") ||
 		slices.ContainsFunc([]string{"a value", "= 4111", "UPDATE entries SET", "unchanged", "passing", "undone"}, func(text string) bool { return strings.Contains(log, text) }) {
 		t.Errorf("the log should have each change of the schema, and nothing else:\n%s", log)
