@@ -160,6 +160,7 @@ func TestAStoreThatAcceptsALossGivesNoMigrationUntilItIsConfirmed(t *testing.T) 
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	s.withWrongCents()
 	s.acceptLossAtAStore()
+	s.sql(s.token("current", ""), writeCents).refused(api.Conflict) // before anything else has had a worker ask the stores
 	s.amendsCentsAgain(s.terminal(), true)
 }
 

@@ -133,7 +133,7 @@ func TestAnInterruptedQueryResumesIntoItsFile(t *testing.T) {
 
 	s.script("a", "UPDATE t SET amount = 100")
 	s.script("b", "UPDATE t SET amount = 2")
-	cli.Fails("another query left", "query --all --into all.db", sumOfAmounts)
+	cli.Fails("another query.* left", "query --all --into all.db", sumOfAmounts)
 	cli.Prints("", "query --all --into all.db", countUp)
 	if got := valueIn(t, path, "SELECT group_concat(tenant || i) FROM results"); got != "a1,b2,c3" {
 		t.Fatalf("the file has %s", got)

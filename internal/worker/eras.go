@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -25,6 +26,7 @@ type eras struct {
 	check   *cluster.EraCheck
 	checked *hint.Cache[xxh3.Uint128, struct{}]
 	noting  singleflight.Group
+	started sync.Once
 }
 
 func (w *worker) newEras() *eras {
@@ -51,6 +53,13 @@ func (e *eras) checkRecord(ctx context.Context) error {
 	if err := e.check.Ensure(ctx); err != nil {
 		return err
 	}
+	if err := e.noteLossOfRecord(ctx); err != nil {
+		return err
+	}
+	return e.records.CatchUp(ctx, time.Time{})
+}
+
+func (e *eras) noteLossOfRecord(ctx context.Context) error {
 	losses, err := e.lossesOfRecord(ctx)
 	if err == nil {
 		err = e.note(ctx, losses)
@@ -58,7 +67,19 @@ func (e *eras) checkRecord(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("ask the stores for their losses: %w", err)
 	}
-	return e.records.CatchUp(ctx, time.Time{})
+	return nil
+}
+
+// beforeFirstTenant learns of a loss that a store's flag has accepted, as is done when no worker serves, so that writes wait
+// for the confirmation. If the stores don't answer, tenants open all the same, and the next check learns of it.
+func (e *eras) beforeFirstTenant(ctx context.Context) {
+	e.started.Do(func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+		defer cancel()
+		if err := e.noteLossOfRecord(ctx); err != nil {
+			e.Node.Logger.Info("tenants open before the worker knows whether storage has accepted a loss", "err", err)
+		}
+	})
 }
 
 // lossesOfRecord asks the group that has the cluster record, whose slot never moves.

@@ -54,6 +54,7 @@ func (p hostPlans) Check(ctx context.Context) error { return p.eras.checkRecord(
 func (p hostPlans) Planned() <-chan struct{} { return p.records.Enrolled() }
 
 func (p hostPlans) Replan(ctx context.Context, since time.Time) error {
+	p.eras.beforeFirstTenant(ctx)
 	return p.records.CatchUp(ctx, since)
 }
 
