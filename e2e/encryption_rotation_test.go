@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -177,9 +176,7 @@ func TestTheStatusWaitsForAWorkerThatHasMissedTheOrder(t *testing.T) {
 	away := s.Node("worker-1")
 	away.Kill()
 	s.awaitStatus(false, away.Name)
-	s.eventually("the order is taken", func() bool {
-		return s.admin("PUT /v1/groups/default/encryption", `{"kms": "`+master+`"}`).status == http.StatusOK
-	})
+	s.admin("PUT /v1/groups/default/encryption", `{"kms": "`+master+`"}`).refused(api.OutcomeUnknown).has("is stored").has(away.Name)
 	s.awaitGroup("default", `didn't answer.*: worker-1\. Remove any that is gone for good\.$`)
 	s.must(s.Restart(t.Context()))
 	s.awaitGroup("default", `master\. No plain copy is left in the cluster\.$`)

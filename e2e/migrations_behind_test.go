@@ -149,8 +149,11 @@ func TestAMigrationThatFailsEverywhereStopsNoWrites(t *testing.T) {
 	s.admin("POST /v1/migrations", `{"name": "later", "sql": "CREATE TABLE later(n)"}`).is(http.StatusCreated).has(`"held_by":"cents"`)
 	write(7, "acme", "cold", "twins")
 	cli.With("UPDATE e SET amount = amout * 100").Fails("failed on every tenant", "migrate amend cents -")
-	s.Node(s.show("acme").Writer).Kill()
-	cli.Prints(`acme +cents .*\(takes writes`, "migrate pause cents")
+	writer := s.show("acme").Writer
+	s.Node(writer).Kill()
+	cli.Fails("is stored.* "+writer+" didn't answer", "migrate pause cents")
+	s.soon("another worker has acme", func() bool { return s.show("acme").Writer != writer })
+	cli.Prints(`(?s)paused.*acme +cents .*\(takes writes`, "migrate status")
 	write(8, "acme", "cold", "twins")
 
 	cli.With(toCents).Prints("", "migrate amend cents -")

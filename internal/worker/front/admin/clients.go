@@ -32,7 +32,7 @@ func (f *Fleet) DecideClient(ctx context.Context, name string, wanted api.Client
 	if wanted.Decision != api.Allow && wanted.Decision != api.Refuse {
 		return rule, api.Errorf(api.BadRequest, `"decision" must be %q or %q`, api.Allow, api.Refuse)
 	}
-	err := f.update(ctx, func(r *cluster.Record) error {
+	err := f.order(ctx, func(r *cluster.Record) error {
 		r.Clients = r.Clients.With(name, func(c *cluster.ClientRule) { c.Decision = wanted.Decision })
 		rule = clientRule(known, r, nil)
 		return nil

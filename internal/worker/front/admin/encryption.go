@@ -25,7 +25,7 @@ const (
 	sampleWait    = 6 * time.Second
 )
 
-// checkMaster refuses a master key unless every worker that is up can unwrap what this one wraps.
+// checkMaster refuses a master key unless every worker that answers can unwrap what this one wraps.
 func (t *Tenants) checkMaster(ctx context.Context, master string) (m keys.Master, _ error) {
 	if _, err := kms.Parse(master); err != nil {
 		return m, api.Errorf(api.BadRequest, "%v", err)
@@ -40,13 +40,18 @@ func (t *Tenants) checkMaster(ctx context.Context, master string) (m keys.Master
 	if err != nil {
 		return m, api.Errorf(api.BadRequest, "%s can't use %s, so nothing was changed: %v", t.Fleet.Node.Peers().Name(), master, err)
 	}
-	up := slices.DeleteFunc(t.Fleet.Node.View().Workers(), func(m cluster.Member) bool { return !m.Up() })
-	return sample.Master, parallel.Each(parallel.All, up, func(m cluster.Member) error {
-		r, err := t.Fleet.askWithin(ctx, sampleWait, m.Name, question{Sample: &sample})
+	listing, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
+	answering, _, err := t.Fleet.tellAll(listing, question{})
+	if err != nil {
+		return m, noStorage(err)
+	}
+	return sample.Master, parallel.Each(parallel.All, slices.Sorted(maps.Keys(answering)), func(worker string) error {
+		r, err := t.Fleet.askWithin(ctx, sampleWait, worker, question{Sample: &sample})
 		if err != nil {
-			return api.Errorf(api.Unavailable, "%s didn't say whether it can use %s: %v", m.Name, master, err)
+			return api.Errorf(api.Unavailable, "%s didn't say whether it can use %s: %v", worker, master, err)
 		} else if r.SampleError != "" {
-			return api.Errorf(api.BadRequest, "%s can't use %s, so nothing was changed: %s", m.Name, master, r.SampleError)
+			return api.Errorf(api.BadRequest, "%s can't use %s, so nothing was changed: %s", worker, master, r.SampleError)
 		}
 		return nil
 	})
@@ -66,7 +71,7 @@ func (t *Tenants) EncryptGroup(ctx context.Context, name string, master api.Mast
 	if earlier := t.Record().Encryption[group].KMS; earlier != "" && !kms.Same(earlier, master.KMS) {
 		from, _ = t.Fleet.Ring.NewSample(ctx, earlier) // or else the first key that leaves it has it counted
 	}
-	if err := t.Fleet.update(ctx, func(r *cluster.Record) error {
+	if err := t.Fleet.order(ctx, func(r *cluster.Record) error {
 		g, now := r.Encryption[group], t.Pages.Clock().Now().UTC()
 		if g.KMS == "" {
 			g.Since, g.HadPlain = now, r.MayHaveHadTenants(group) // disks may have rows of a tenant that storage no longer has

@@ -266,7 +266,11 @@ func (f *Fleet) SetSettings(ctx context.Context, _ string, s api.Settings) (api.
 		return s, api.Errorf(api.BadRequest, "commit_disks must be 2 or 3")
 	}
 	var changed api.Settings
-	err := f.update(ctx, func(r *cluster.Record) error {
+	apply := f.order
+	if s.RetentionS == 0 { // a recovery may need fewer disks for a commit
+		apply = f.update
+	}
+	err := apply(ctx, func(r *cluster.Record) error {
 		r.ChangeRetentions(f.Tokens.Clock.Now(), func() { r.Retention = cmp.Or(time.Duration(s.RetentionS)*time.Second, r.ClusterRetention()) })
 		r.Concurrent = *cmp.Or(s.Concurrent, &r.Concurrent)
 		r.FullHeads = cmp.Or(s.CommitDisks, settingsOf(r).CommitDisks) == 3
@@ -280,9 +284,16 @@ func (f *Fleet) SetSettings(ctx context.Context, _ string, s api.Settings) (api.
 func (f *Fleet) update(ctx context.Context, change func(*cluster.Record) error) error {
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
-	if _, err := f.Records.Update(ctx, whileInForce(ctx, change)); err != nil {
+	if err := f.store(ctx, change); err != nil {
 		return err
 	}
 	f.announce(ctx)
 	return nil
+}
+
+func (f *Fleet) store(ctx context.Context, change func(*cluster.Record) error) error {
+	ctx, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
+	_, err := f.Records.Update(ctx, whileInForce(ctx, change))
+	return err
 }

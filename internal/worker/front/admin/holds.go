@@ -52,7 +52,7 @@ func (t *Tenants) PlaceHold(ctx context.Context, name string, how api.PlaceLegal
 	if err != nil {
 		return hold, err
 	}
-	if err := t.Fleet.update(ctx, func(r *cluster.Record) error {
+	if err := t.Fleet.store(ctx, func(r *cluster.Record) error {
 		if earlier := r.LegalHolds[name]; earlier != nil {
 			hold.Since = earlier.Since
 		} else if len(r.LegalHolds) >= maxHolds {
@@ -63,13 +63,14 @@ func (t *Tenants) PlaceHold(ctx context.Context, name string, how api.PlaceLegal
 	}); err != nil {
 		return hold, err
 	}
+	unconfirmed := t.Fleet.Confirm(ctx) // which is no reason to let an eraser finish
 	if err := t.fenceErasers(ctx, name); err != nil {
-		return hold, api.Errorf(api.OutcomeUnknown, "the hold is stored, but a deletion or an expiry that had begun may still finish, so place it again: %v", err)
+		return hold, api.Errorf(api.OutcomeUnknown, "the hold is stored, but a deletion or an expiry that had begun may still finish, so place it again: %v", errors.Join(err, unconfirmed))
 	}
 	if err := t.checkAnyKept(ctx, name); api.CodeOf(err) == api.TenantNotFound {
 		return hold, api.Errorf(api.TenantNotFound, "the hold is stored, but %s was erased just before it", name)
 	}
-	return hold, nil
+	return hold, unconfirmed
 }
 
 // checkAnyKept refuses a name that has neither a live nor a deleted tenant.

@@ -37,7 +37,7 @@ func (t *Tenants) SetGroupRetention(ctx context.Context, name string, to api.Gro
 		return to, err
 	}
 	var set api.GroupRetention
-	err = t.Fleet.update(ctx, func(r *cluster.Record) error {
+	err = t.Fleet.order(ctx, func(r *cluster.Record) error {
 		r.ChangeRetentions(t.Pages.Clock().Now(), func() { r.SetRetention(group, time.Duration(to.RetentionS)*time.Second) })
 		set = retentionOf(r, group)
 		return nil

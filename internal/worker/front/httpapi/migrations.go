@@ -48,17 +48,28 @@ func (s *Server) migrationRoutes() {
 		return withNoBody(func(w *exchange, r *http.Request) error {
 			switch r.FormValue("for") {
 			case "":
-				return named(m.Pause)(w, r)
+				return named(s.confirmed(m.Pause))(w, r)
 			case "roll-back":
-				return named(m.RollBack)(w, r)
+				return named(s.confirmed(m.RollBack))(w, r)
 			}
 			return api.Errorf(api.BadRequest, `"for" must be roll-back, or left out`)
 		})
 	}, "for")
-	s.inGroup("POST /v1/migrations/{id}/stay", func(m *migrate.Fleet) bodyHandler { return withNoBody(named(m.Stay)) })
+	s.inGroup("POST /v1/migrations/{id}/stay", func(m *migrate.Fleet) bodyHandler { return withNoBody(named(s.confirmed(m.Stay))) })
 	s.inGroup("POST /v1/migrations/{id}/resume", func(m *migrate.Fleet) bodyHandler { return withNoBody(named(m.Resume)) })
 	s.inGroup("POST /v1/migrations/{id}/retry", func(m *migrate.Fleet) bodyHandler { return withNoBody(named(m.Retry)) })
 	s.inGroup("POST /v1/migrations/{id}/skip", func(m *migrate.Fleet) bodyHandler { return withBody(http.StatusOK, m.Skip) })
+}
+
+// confirmed makes a call that pauses a migration fail unless no worker can begin that any more.
+func (s *Server) confirmed(pause func(context.Context, string) (api.Rollout, error)) func(context.Context, string) (api.Rollout, error) {
+	return func(ctx context.Context, name string) (api.Rollout, error) {
+		rollout, err := pause(ctx, name)
+		if err == nil && len(rollout.Silent) > 0 {
+			rollout.Silent, err = nil, s.Fleet.Confirm(ctx)
+		}
+		return rollout, err
+	}
 }
 
 // partsOf returns what the audit log says of a call that adds the steps. Its body begins with the oldest file of a folder.
