@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"regexp"
 	"strconv"
 	"strings"
@@ -17,6 +18,8 @@ const (
 
 var (
 	tagName = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,63}$`)
+	// uniqueTag matches what [UniqueTagName] returns.
+	uniqueTag = regexp.MustCompile(`^(.*)\.[0-9a-f]{8}$`)
 	// otherMoment matches what the commands read as a txid, or as how long ago something was.
 	otherMoment = regexp.MustCompile(`^(\d+|` + TXIDPrefix + `.*|(\d+(ns|us|ms|[smhdwy]))+)$`)
 )
@@ -32,6 +35,17 @@ func CheckTagName(name string) error {
 	return nil
 }
 
+// UniqueTagName returns a name like 2026-12.5f0c19ab, which tells a tag from others of its plain name.
+func UniqueTagName(plain string, mark uint32) string { return fmt.Sprintf("%s.%08x", plain, mark) }
+
+// PlainTagName returns the name with which a tag was made, given either that or its [Tag.UniqueName].
+func PlainTagName(name string) string {
+	if match := uniqueTag.FindStringSubmatch(name); match != nil {
+		return match[1]
+	}
+	return name
+}
+
 // ParseMoment reads what follows the separator in a read-only name.
 func ParseMoment(text string) (Point, error) {
 	if digits, ok := strings.CutPrefix(text, TXIDPrefix); ok {
@@ -42,7 +56,7 @@ func ParseMoment(text string) (Point, error) {
 		if at = at.UTC(); at.Year() >= 0 && at.Year() <= 9999 { // or it couldn't be written again
 			return Point{AtTime: &at}, nil
 		}
-	} else if CheckTagName(text) == nil {
+	} else if CheckTagName(PlainTagName(text)) == nil {
 		return Point{AtTag: text}, nil
 	}
 	return Point{}, Errorf(BadRequest, "%.80q is no moment: after the %s, write a tag's name, a txid like %s1041, or a time with its zone like 2026-12-31T23:59:59Z",

@@ -34,7 +34,7 @@ func ParsePoint(query url.Values) (p Point, _ error) {
 			*p.AtTime, err = time.Parse(time.RFC3339, query.Get(name))
 		case "at_tag":
 			p.AtTag = query.Get(name)
-			if err := CheckTagName(p.AtTag); err != nil {
+			if err := CheckTagName(PlainTagName(p.AtTag)); err != nil {
 				return p, err
 			}
 		default:

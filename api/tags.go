@@ -31,6 +31,10 @@ type Tag struct {
 	Deleted  bool      `json:"deleted,omitempty"` // that tenant is
 	State    string    `json:"state,omitempty"`
 	Proof    *TagProof `json:"proof,omitempty"` // once it is sealed
+	// UniqueName can be written wherever a tenant's tag is named, and means this one even if others have its Name.
+	UniqueName string `json:"unique_name,omitempty"`
+	// Ended says that it has been deleted or has expired, and that only a legal hold or a backup still has it.
+	Ended bool `json:"ended,omitempty"`
 }
 
 // A TagProof is a cluster's signed word on what a tag holds.

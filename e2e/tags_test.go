@@ -202,11 +202,13 @@ func TestATenantsOwnTags(t *testing.T) {
 	cli.Prints("Tagged acme", "tag create brief --tenant acme --keep 1s")
 	cli.Prints("Tagged the group", "tag create briefer --group books --keep 1s")
 	cli.Fails("OUT_OF_RANGE", "tag create never --tenant acme --at-txid 99")
-	cli.Prints("Tagged the group", "tag create audit --group books") // which changes no name's meaning
+	own := s.awaitSealed("acme", "audit").UniqueName
+	cli.Prints("Tagged the group", "tag create audit --group books")
 	s.book("acme", "300")
 	s.Kill()
 	s.must(s.Restart(t.Context()))
-	cli.Prints(`^21\n$`, "shell acme@audit", sumOfLines)
+	cli.Fails("ambiguous.*"+own, "shell acme@audit", sumOfLines)
+	cli.Prints(`^21\n$`, "shell acme@"+own, sumOfLines)
 	cli.Prints(`^1\n$`, "shell acme@opening", sumOfLines)
 	cli.Prints(`(?s)State +sealed.*SHA-256`, "tag show acme@opening")
 	cli.Prints("Deleted the tag", "tag delete audit --group books")

@@ -67,7 +67,10 @@ func parseKeep(text string) (seconds int64, _ error) {
 }
 
 func keptText(tag api.Tag) string {
-	if tag.KeepUntil.IsZero() {
+	switch {
+	case tag.Ended:
+		return "past its end"
+	case tag.KeepUntil.IsZero():
 		return "until it is deleted"
 	}
 	return "until " + tag.KeepUntil.Format(time.RFC3339)
@@ -90,7 +93,7 @@ With --keep, the tag ends by itself after that long. Until then it can't be shor
 		if how.Point, err = point(c); err == nil && *keep != "" {
 			how.KeepS, err = parseKeep(*keep)
 		}
-		if err = cmp.Or(err, api.CheckTagName(args[0])); err != nil {
+		if err = cmp.Or(err, api.CheckTagName(api.PlainTagName(args[0]))); err != nil {
 			return err
 		}
 		stop := showWaiting(cmd, "Tagging")
@@ -121,14 +124,21 @@ func (conn *connection) tagList() *cobra.Command {
 }
 
 func (conn *connection) printTags(cmd *cobra.Command, list api.TagList) error {
+	uses := map[string]int{}
+	for _, tag := range list.Tags {
+		uses[tag.Name]++
+	}
 	return conn.print(cmd, list, func(w io.Writer) {
 		fmt.Fprintln(w, "NAME\tTIME\tKEPT\tOF\tSTATE\tTXID\tSIZE")
 		for _, tag := range list.Tags {
-			txid, size := "-", "-"
+			name, txid, size := tag.Name, "-", "-"
+			if tag.Ended || uses[name] > 1 {
+				name = cmp.Or(tag.UniqueName, name)
+			}
 			if p := tag.Proof; p != nil {
 				txid, size = fmt.Sprint(p.TXID), bytesText(p.SizeBytes)
 			}
-			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", tag.Name, tag.Time.Format(time.RFC3339), keptText(tag), ownerText(tag), cmp.Or(tag.State, "-"), txid, size)
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", name, tag.Time.Format(time.RFC3339), keptText(tag), ownerText(tag), cmp.Or(tag.State, "-"), txid, size)
 		}
 	})
 }

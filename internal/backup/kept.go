@@ -254,9 +254,7 @@ func (r *Reader) source(e entry) (s history.Source, err error) {
 	s.Cache = r.cache
 	s.Tenant, err = tags.Of(deleted.NameIn(e.Name), e.head, r.record)
 	s.Deleted, s.DeletedAt, s.OnlyTags = deleted.IsKey(e.Name), e.DeletedAt, e.OnlyTags
-	// A backup keeps whatever it has. But it has a pending tag only if the copy has all commits up to that.
-	s.Keeping.Retention, s.Keeping.Ended = cluster.Forever, nil
-	s.Keeping.Tags = slices.DeleteFunc(slices.Clone(s.Keeping.Tags), func(g cluster.GroupTag) bool { return !s.Deleted && !r.snapshot.reaches(e, g) })
+	s.Keeping.Retention = cluster.Forever // a backup keeps whatever it has
 	return s, err
 }
 
@@ -274,8 +272,13 @@ func (s *Snapshot) follows(g cluster.GroupTag) bool {
 // A tagged is one tag of one copy.
 type tagged struct {
 	entry entry
+	owner tags.Tenant
 	tag   tags.Tag
-	about api.Tag
+}
+
+// has says whether a tag can be read. A pending one can only if the copy has all commits up to it.
+func (s *Snapshot) has(t tagged) bool {
+	return t.tag.Sealed() || t.owner.Deleted || s.reaches(t.entry, cluster.GroupTag{Time: t.tag.Time})
 }
 
 func (r *Reader) tagsOf(ctx context.Context, name string) (all []tagged, _ error) {
@@ -301,8 +304,8 @@ func (r *Reader) tagsOf(ctx context.Context, name string) (all []tagged, _ error
 		if err != nil {
 			return nil, err
 		}
-		for _, tag := range s.Tags(table, time.Time{}) {
-			all = append(all, tagged{e, tag, s.Describe(tag)})
+		for _, tag := range s.Rows(table, r.snapshot.Time) {
+			all = append(all, tagged{e, s.Tenant, tag})
 		}
 	}
 	slices.SortStableFunc(all, func(a, b tagged) int { return a.tag.Time.Compare(b.tag.Time) })
@@ -314,17 +317,24 @@ func (r *Reader) Tags(ctx context.Context, name string) (api.TagList, error) {
 	all, err := r.tagsOf(ctx, name)
 	list := api.TagList{Tags: []api.Tag{}}
 	for _, t := range all {
-		list.Tags = append(list.Tags, t.about)
+		if r.snapshot.has(t) {
+			list.Tags = append(list.Tags, t.owner.Describe(t.tag))
+		}
 	}
 	return list, err
 }
 
+// findTag takes a name as the cluster did at the snapshot's time.
 func (r *Reader) findTag(ctx context.Context, tenant, name string) (tagged, error) {
 	all, err := r.tagsOf(ctx, tenant)
 	if err != nil {
 		return tagged{}, err
 	}
-	return tags.Pick(all, tenant, name, func(t tagged) tags.Tag { return t.tag })
+	found, err := tags.Resolve(all, tenant, name, func(t tagged) (tags.Tenant, tags.Tag) { return t.owner, t.tag })
+	if err == nil && !r.snapshot.has(found) {
+		err = api.Errorf(api.OutOfRange, "%s has no tag %s in this snapshot, since its copy may lack commits from before that", tenant, name)
+	}
+	return found, err
 }
 
 // judgeTags compares the images of a copy's tags with their checksums, but for those that an earlier copy has passed with.

@@ -156,7 +156,7 @@ func (f *Finder) tags(ctx context.Context, name string, only lease.TenantID) (al
 
 // Named returns the one of a name's tags that another name stands for.
 func Named(all []Tagged, tenant, name string) (Tagged, error) {
-	return tags.Pick(all, tenant, name, func(t Tagged) tags.Tag { return t.Tag })
+	return tags.Resolve(all, tenant, name, func(t Tagged) (tags.Tenant, tags.Tag) { return t.Tenant, t.Tag })
 }
 
 // Find returns the moment of a read-only name. Only a tag reaches a deleted tenant, and none does if an id is given.
@@ -245,13 +245,18 @@ func tagOf(ctx context.Context, s history.Source, id cluster.TagID) (_ Tagged, f
 func (f *Finder) Export(ctx context.Context, name string, at api.Point) (call.Answer, error) {
 	opening, cancel := context.WithTimeout(ctx, timing.Hold)
 	defer cancel()
+	if at.AtTag != "" { // this worker may have missed the news of a tag's end, or of another of its name
+		if _, err := f.Records.Refresh(opening); err != nil {
+			return call.Answer{}, unavailable(err)
+		}
+	}
 	m, err := f.Find(opening, name, at, lease.TenantID{})
 	if err != nil {
 		return call.Answer{}, unavailable(err)
 	}
-	plan, progress := f.Plan(m.Settings.Group), migrate.Progress{}
+	plan, latest := f.Plan(m.Settings.Group), m.Source
 	if !m.Tag.Sealed() { // or else it has its list
-		if progress, err = f.progress(opening, m, plan); err != nil {
+		if latest, err = f.latest(opening, m); err != nil {
 			return call.Answer{}, unavailable(err)
 		}
 	}
@@ -266,7 +271,7 @@ func (f *Finder) Export(ctx context.Context, name string, at api.Point) (call.An
 		content.Release()
 		db.Close()
 	}
-	file, err := history.Export(ctx, f.Converter, content, m.Place, plan, progress)
+	file, err := latest.Export(ctx, f.Converter, content, m.Place, plan, latest.Progress(plan, m.Place, api.HeldFork))
 	if err != nil {
 		release()
 		return call.Answer{}, unavailable(err)

@@ -3,10 +3,12 @@ package past
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"paddock/api"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/sqltext"
 	"paddock/internal/cluster"
 	"paddock/internal/worker/convert"
 	"paddock/internal/worker/engine"
@@ -16,7 +18,8 @@ import (
 )
 
 // Query runs a query across tenants on the one that had a name when its group was tagged, and returns its line. It returns
-// none if there was no such tenant. ids has the tag of each group, whose time has settled. head, unless it is the zero Head,
+// none if there was no such tenant, or if it had no commit and no row, and still lacked its tables.
+// ids has the tag of each group, whose time has settled. head, unless it is the zero Head,
 // was listed as settled since then.
 func (f *Finder) Query(ctx context.Context, name string, head lease.Head, ids map[string]cluster.TagID, order job.Order) (line []byte, _ error) {
 	t, found, err := f.inGroupTag(ctx, name, head, ids)
@@ -42,6 +45,7 @@ func (f *Finder) Query(ctx context.Context, name string, head lease.Head, ids ma
 	db := f.Converter.Engine.Open(shareOf(name), m.Head.Tenant, content, m.Settings.EngineLimits(plan.Limits))
 	defer db.Close()
 	var fields []byte
+	var unused bool
 	err = runUnrepaired(ctx, f.Converter, db, func() error {
 		req := &engine.Request{ReadOnly: true}
 		_, err := db.FleetJob(pages.WithWait(ctx, func(bool) { req.Stalled() }), req, func(s *engine.Script) error {
@@ -53,6 +57,11 @@ func (f *Finder) Query(ctx context.Context, name string, head lease.Head, ids ma
 			if level < len(plan.Steps) {
 				schema.Lacks = plan.Steps[level].Name
 			}
+			if m.TXID == 0 && (content.Size() == 0 || order.Behind(schema)) {
+				if unused, err = hasNoRows(s); unused || err != nil {
+					return err
+				}
+			}
 			if !order.AnySchema && (!exact || level > order.Migrations[schema.Group]) {
 				return api.Errorf(api.WrongSchema, "at the tag's time the tenant had other migrations than its group, or one that has been amended since, "+
 					"or nobody knew which it had. If the SQL is right either way, use --any-schema")
@@ -62,10 +71,23 @@ func (f *Finder) Query(ctx context.Context, name string, head lease.Head, ids ma
 		}, nil)
 		return err
 	})
-	if err != nil {
+	if err != nil || unused {
 		return nil, err
 	}
 	return job.Line(name, uint64(m.TXID), fields), nil
+}
+
+// hasNoRows says whether every table is empty, apart from SQLite's own and the list of migrations.
+func hasNoRows(s *engine.Script) (bool, error) {
+	tables, err := s.Query(`SELECT format('SELECT 1 FROM main."%w" LIMIT 1', name) FROM main.sqlite_schema WHERE type = 'table' ` +
+		`AND lower(name) NOT GLOB 'sqlite_*' AND lower(name) <> '` + sqltext.MigrationsTable + `'`)
+	for i := 0; i < len(tables) && err == nil; i++ {
+		var rows [][]any
+		if rows, err = s.Query(fmt.Sprint(tables[i][0])); len(rows) > 0 {
+			return false, err
+		}
+	}
+	return err == nil, err
 }
 
 func (f *Finder) inGroupTag(ctx context.Context, name string, head lease.Head, ids map[string]cluster.TagID) (t Tagged, found bool, _ error) {

@@ -63,7 +63,7 @@ func (s *batchRun) readTag(ctx context.Context, it item, order job.Order) ([]byt
 	case line != nil:
 		s.coldReads.Inc()
 	case err == nil && s.Filter.Named:
-		err = api.Errorf(api.OutOfRange, "the tag has no tenant %q: there was none at its time, or that was a branch or in another group, or it has been purged", it.name)
+		err = api.Errorf(api.OutOfRange, "the tag has no tenant %q: there was none at its time, or that was still unused, a branch or in another group, or it has been purged", it.name)
 	}
 	return line, err
 }

@@ -165,7 +165,7 @@ func (a *attempt) awaitPoint(ctx context.Context, at api.Point) error {
 		if err := a.host.cfg.Cluster.Refresh(ctx); err != nil {
 			return err
 		}
-		if g := a.host.cfg.Cluster.Record().Tag(a.t.member.Group, at.AtTag); g != nil {
+		if g := a.host.cfg.Cluster.Record().Tag(a.t.member.Group, api.PlainTagName(at.AtTag)); g != nil {
 			point.Time = g.Time
 		}
 	}

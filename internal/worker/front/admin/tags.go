@@ -70,7 +70,7 @@ func (t *Tenants) Tags(ctx context.Context, tenant string) (api.TagList, error) 
 }
 
 func (t *Tenants) tagOf(ctx context.Context, tenant, name string) (past.Tagged, error) {
-	if err := api.CheckTagName(name); err != nil {
+	if err := api.CheckTagName(api.PlainTagName(name)); err != nil {
 		return past.Tagged{}, err
 	}
 	all, err := t.tagsOf(ctx, tenant)
@@ -78,7 +78,7 @@ func (t *Tenants) tagOf(ctx context.Context, tenant, name string) (past.Tagged, 
 		return past.Tagged{}, err
 	}
 	found, err := past.Named(all, tenant, name)
-	if refusal, ok := errors.AsType[*api.Error](err); ok {
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.OutOfRange {
 		refusal.Code = api.NotFound
 	}
 	return found, err
@@ -99,6 +99,9 @@ func (t *Tenants) CreateTag(ctx context.Context, tenant, name string, how api.Cr
 	}
 	if err == nil && (taken.Tag.Sealed() || how.AtTXID == nil) { // for a pending one the order may say what the clocks can't
 		return api.Tag{}, api.Errorf(api.AlreadyExists, "%s has a tag %s, and a tag never changes", tenant, name)
+	}
+	if err := t.checkPoint(ctx, tenant, how.Point); err != nil {
+		return api.Tag{}, err
 	}
 	if order.Created, err = t.now(); err != nil {
 		return api.Tag{}, err
@@ -150,7 +153,7 @@ func (t *Tenants) DeleteTag(ctx context.Context, tenant, name string, purge bool
 	order := history.Order{Do: history.Delete, Name: name, ID: found.Tag.ID}
 	if purge {
 		order.Do = history.Purge
-		if err := t.waiveTags(ctx, tenant, []string{name}); err != nil {
+		if err := t.waiveTags(ctx, tenant, []string{found.Tag.Name}); err != nil {
 			return err
 		}
 	}
@@ -388,10 +391,18 @@ func (t *Tenants) EndTags(ctx context.Context, passed time.Time) (ended []api.Ta
 	return ended, err
 }
 
-// checkPoint keeps a tag from a writer of release 0.5.0, which would take it for the present.
-func checkPoint(at api.Point) error {
+// checkPoint comes before a point goes to a tenant's writer, which knows only that tenant's tags. It refuses a name that a read
+// wouldn't take for one of those. A name that means no tag is left to the writer, which may have the receipt of an earlier attempt.
+func (t *Tenants) checkPoint(ctx context.Context, tenant string, at api.Point) error {
 	if at.AtTag == "" {
 		return nil
 	}
-	return api.CheckTagName(at.AtTag)
+	found, err := t.tagOf(ctx, tenant, at.AtTag)
+	switch {
+	case api.CodeOf(err) == api.NotFound:
+		return nil
+	case err == nil && found.Deleted:
+		return api.Errorf(api.TenantNotFound, "%[1]s is the tag of a deleted tenant: to copy it, run `paddock tenant undelete %[1]s --as NAME`", at.Name(tenant))
+	}
+	return err
 }

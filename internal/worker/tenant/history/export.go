@@ -4,20 +4,42 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"slices"
+	"time"
 
 	"paddock/api"
 	"paddock/internal/base/lease"
+	"paddock/internal/cluster"
 	"paddock/internal/worker/convert"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/sqlitefile"
 	"paddock/internal/worker/tenant/migrate"
 	"paddock/internal/worker/tenant/settings"
+	"paddock/internal/worker/tenant/tags"
 )
 
 // Export returns content as the file to give a user. That lists the migrations which it has, whatever the tenant's SQL
 // did to that list, and has no remains of deleted rows. A sealed tag is such a file already, and is given byte for byte.
-func Export(ctx context.Context, v convert.Converter, content *pages.Snapshot, place Place, plan *migrate.Plan, at migrate.Progress) (pages.File, error) {
+// A pending one is given as it will be sealed.
+func (s Source) Export(ctx context.Context, v convert.Converter, content *pages.Snapshot, place Place, plan *migrate.Plan, at migrate.Progress) (pages.File, error) {
+	if place.Tag.Group {
+		plan, at = s.listOfTag(plan, place, place.Tag)
+	}
+	return export(ctx, v, content, place, plan, at)
+}
+
+// listOfTag returns what the export of a tag goes by. A group's may be sealed long after it was made, and in more than one copy of the tenant.
+func (s Source) listOfTag(plan *migrate.Plan, place Place, tag tags.Tag) (*migrate.Plan, migrate.Progress) {
+	made := slices.MaxFunc([]time.Time{tag.Created, tag.Time}, time.Time.Compare)
+	if !tag.Group { // it is being made
+		made = made.Add(cluster.Forever)
+	}
+	plan = plan.ForTag(made)
+	return plan, s.Progress(plan, place, api.HeldFork)
+}
+
+func export(ctx context.Context, v convert.Converter, content *pages.Snapshot, place Place, plan *migrate.Plan, at migrate.Progress) (pages.File, error) {
 	if place.Tag.Sealed() {
 		return pages.File{Size: content.Size(), Open: func() io.Reader { return content.Reader(ctx) }}, nil
 	}

@@ -32,7 +32,7 @@ func PointOf(at api.Point, latest lease.TXID) (Point, error) {
 	case at.AtTXID != nil && at.AtTime != nil, at.AtTag != "" && (at.AtTXID != nil || at.AtTime != nil):
 		return Point{}, api.Errorf(api.BadRequest, "give only one of at_txid, at_time and at_tag")
 	case at.AtTag != "":
-		return Point{Tag: at.AtTag}, api.CheckTagName(at.AtTag)
+		return Point{Tag: at.AtTag}, api.CheckTagName(api.PlainTagName(at.AtTag))
 	case at.AtTXID != nil:
 		return Point{TXID: (*lease.TXID)(at.AtTXID)}, nil
 	case at.AtTime != nil:

@@ -100,7 +100,7 @@ func (s Source) Locate(ctx context.Context, point Point) (Place, error) {
 	if err != nil {
 		return Place{}, err
 	}
-	tag, err := tags.Named(all, s.Name, point.Tag)
+	tag, err := s.Named(all, point.Tag)
 	if err != nil {
 		return Place{}, err
 	}

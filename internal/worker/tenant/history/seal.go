@@ -225,7 +225,14 @@ func CheckRemoval(tag tags.Tag, purge bool, passed time.Time) error {
 func (w *sealing) create(ctx context.Context, all []tags.Tag) (api.Tag, error) {
 	o, retention := w.Order, w.Keeping.Span()
 	tag := tags.Tag{ID: o.ID, Name: o.Name, Time: o.Created, Created: o.Created, Until: o.Until}
-	if taken, free := tags.Named(all, w.Name, o.Name); free == nil {
+	switch taken, free := w.Named(all, o.Name); {
+	case api.CodeOf(free) == api.Conflict:
+		return api.Tag{}, free
+	case free != nil:
+		if err := api.CheckTagName(o.Name); err != nil {
+			return api.Tag{}, err
+		}
+	default:
 		if _, err := w.source.LocateTag(ctx, taken); taken.Lost && !taken.Lacking || o.At.AtTXID == nil || api.CodeOf(err) != api.OutOfRange {
 			if taken.Group && taken.Sealed() && o.At.AtTXID != nil && taken.Proof.TXID == *o.At.AtTXID { // as after an earlier attempt
 				return w.Describe(taken), nil
@@ -276,9 +283,19 @@ func (s Source) timeOf(ctx context.Context, place Place) (time.Time, error) {
 // seal gives a tag the content at a place, and adds it to the table.
 func (w *sealing) seal(ctx context.Context, tag tags.Tag, place Place) (tags.Tag, error) {
 	proof := api.TagProof{Cluster: w.Cluster, TXID: uint64(place.TXID), SignedAt: w.Cache.Clock().Now().UTC().Truncate(time.Microsecond)}
-	if near, found := w.nearest(place.TXID); found && near.Proof.TXID == proof.TXID { // as for a tenant that has been idle since
-		tag.Catalog, tag.Settings, proof.SizeBytes, proof.SHA256 = near.Catalog, near.Settings, near.Proof.SizeBytes, near.Proof.SHA256
-	} else if err := w.store(ctx, &tag, &proof, place); err != nil {
+	plan, err := migrate.PlanOf(w.Record, w.Settings.Group)
+	if err != nil {
+		return tag, err
+	}
+	tag.Settings = settings.Settings{Migration: w.source.Progress(plan, place, api.HeldFork).OfCopy()}.Encode()
+	plan, at := w.source.listOfTag(plan, place, tag)
+	if tag.Recipe = plan.Recipe(at); place.Tag.Sealed() {
+		tag.Recipe = place.Tag.Recipe
+	}
+	same := func(t tags.Tag) bool { return t.Proof.TXID == proof.TXID && t.Recipe == tag.Recipe }
+	if i := slices.IndexFunc(w.sealed, same); i >= 0 { // as for a tenant that has been idle since
+		tag.Catalog, proof.SizeBytes, proof.SHA256 = w.sealed[i].Catalog, w.sealed[i].Proof.SizeBytes, w.sealed[i].Proof.SHA256
+	} else if err := w.store(ctx, &tag, &proof, place, plan, at); err != nil {
 		return tag, err
 	}
 	tag.Proof = &proof
@@ -298,11 +315,7 @@ func (w *sealing) nearest(txid lease.TXID) (tags.Tag, bool) {
 }
 
 // store makes a tag's image. That has the bytes of its export, so that no later release can change what the digest is of.
-func (w *sealing) store(ctx context.Context, tag *tags.Tag, proof *api.TagProof, place Place) error {
-	plan, err := migrate.PlanOf(w.Record, w.Settings.Group)
-	if err != nil {
-		return err
-	}
+func (w *sealing) store(ctx context.Context, tag *tags.Tag, proof *api.TagProof, place Place, plan *migrate.Plan, at migrate.Progress) error {
 	db, err := w.source.Open(ctx, place)
 	if err != nil {
 		return err
@@ -310,8 +323,7 @@ func (w *sealing) store(ctx context.Context, tag *tags.Tag, proof *api.TagProof,
 	defer db.Close()
 	content := db.Snapshot()
 	defer content.Release()
-	progress := w.source.Progress(plan, place, api.HeldFork)
-	file, err := Export(ctx, w.Converter, content, place, plan, progress)
+	file, err := export(ctx, w.Converter, content, place, plan, at)
 	if err != nil {
 		return err
 	}
@@ -324,7 +336,6 @@ func (w *sealing) store(ctx context.Context, tag *tags.Tag, proof *api.TagProof,
 		tag.Catalog, err = w.Cache.KeepImage(ctx, w.Name, w.Head, b, base, on, file, digest)
 		return err
 	})
-	tag.Settings = settings.Settings{Migration: progress.OfCopy()}.Encode()
 	proof.SizeBytes, proof.SHA256 = file.Size, hex.EncodeToString(digest.Sum(nil))
 	return err
 }

@@ -69,11 +69,11 @@ func (p *Plan) listOfCopy(q Query, at Progress) (*copyList, error) {
 	if len(unlisted(names, listed)) == 0 && (mayList || len(listed) == len(names)) {
 		return nil, nil
 	}
-	return q.newList(names, mayList)
+	return q.newList(names, mayList, p.rowDate())
 }
 
 // newList returns one of the names, and of the old one's other rows if they are to be kept.
-func (q Query) newList(names []string, keepOthers bool) (*copyList, error) {
+func (q Query) newList(names []string, keepOthers bool, undated string) (*copyList, error) {
 	taken, err := q.keys(`type`, `sqlite_schema WHERE lower(name) = '`+listTable+`' AND type <> 'trigger'`)
 	switch {
 	case err != nil:
@@ -91,7 +91,7 @@ func (q Query) newList(names []string, keepOthers bool) (*copyList, error) {
 	if keepOthers {
 		kept = "name IS NOT NULL"
 	}
-	return &copyList{names, `SELECT CAST(name AS TEXT), coalesce(` + date + `, datetime()) FROM main.` + listTable + ` WHERE ` + kept}, err
+	return &copyList{names, `SELECT CAST(name AS TEXT), coalesce(` + date + `, ` + undated + `) FROM main.` + listTable + ` WHERE ` + kept}, err
 }
 
 // RepairList gives a file the list of a copy. It changes nothing if the old one can't be read: an import then takes no step.
@@ -116,7 +116,7 @@ func (p *Plan) RepairList(q Query, at Progress) error {
 			}
 		}
 	}
-	return q.enlist(list.names)
+	return q.enlistAt(list.names, p.rowDate())
 }
 
 // DumpList returns the statements that make the list of a copy in a dump, or none if the database's own will do. It only reads.

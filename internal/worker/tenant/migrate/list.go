@@ -66,13 +66,18 @@ func (q Query) listed() (set, error) {
 	return q.list()
 }
 
-func (q Query) enlist(names []string) error {
+const dateNow = `datetime()`
+
+func (q Query) enlist(names []string) error { return q.enlistAt(names, dateNow) }
+
+// enlistAt is given the SQL of the rows' date.
+func (q Query) enlistAt(names []string, date string) error {
 	if len(names) == 0 {
 		return nil
 	}
 	_, err := q(createList)
 	if err == nil { // no name has a quotation mark
-		_, err = q(`INSERT OR IGNORE INTO ` + listTable + ` VALUES ('` + strings.Join(names, `', datetime()), ('`) + `', datetime())`)
+		_, err = q(`INSERT OR IGNORE INTO ` + listTable + ` VALUES ('` + strings.Join(names, `', `+date+`), ('`) + `', ` + date + `)`)
 	}
 	return err
 }

@@ -40,12 +40,24 @@ type Tag struct {
 	// These are set once it is sealed.
 	Proof    *api.TagProof  `json:"proof"`
 	Settings []byte         `json:"settings,omitempty"` // with only the migrations that the content has
+	Recipe   uint64         `json:"recipe,omitempty"`   // see [migrate.Plan.Recipe]
 	Catalog  pagefile.Block `json:"-"`
 
+	Life Life `json:"-"`
 	Lost bool `json:"-"` // it isn't sealed, and never will be by itself
 	// Lacking says that it is lost only since commits from before its time may be. The operator can say which txid it is to stand for.
 	Lacking bool `json:"-"`
 }
+
+// Life says how far a tag is from its end.
+type Life int
+
+// The stages of a tag's life.
+const (
+	InForce Life = iota
+	Held         // it has been deleted or has expired, but nothing of its tenant may go
+	Ended        // its row is to go
+)
 
 // Sealed says whether the tag has an image.
 func (t Tag) Sealed() bool { return t.Proof != nil }
@@ -192,23 +204,33 @@ func (t Tenant) governing(id cluster.TagID) (cluster.GroupTag, bool) {
 	return cluster.GroupTag{}, false
 }
 
-// ended says whether a row is to go. While the record has a group's tag, it alone ends that, so no clock races with a longer keep.
-func (t Tenant) ended(tag Tag, passed time.Time) bool {
+// life judges a row. While the record has a group's tag, it alone ends that, so no clock races with a longer keep.
+func (t Tenant) life(tag Tag, passed time.Time) Life {
 	_, governed := t.governing(tag.ID)
-	expired := !governed && !tag.Until.IsZero() && !tag.Until.After(passed) && !t.Keeping.Frozen()
-	return t.Keeping.Hold == nil && (t.Keeping.HasEnded(tag.ID) || expired)
+	removed, expired := t.Keeping.HasEnded(tag.ID), !governed && !tag.Until.IsZero() && !tag.Until.After(passed)
+	switch {
+	case removed && t.Keeping.Hold == nil, expired && !t.Keeping.Frozen():
+		return Ended
+	case removed, expired:
+		return Held
+	}
+	return InForce
 }
 
 // Tags returns all that the tenant has at a time that has passed, the earliest first.
-func (t Tenant) Tags(table Table, passed time.Time) (all []Tag) {
+func (t Tenant) Tags(table Table, passed time.Time) []Tag {
+	return slices.DeleteFunc(t.Rows(table, passed), func(tag Tag) bool { return tag.Life == Ended })
+}
+
+// Rows is [Tenant.Tags] with those that have ended, and that the table still has.
+func (t Tenant) Rows(table Table, passed time.Time) (all []Tag) {
 	sealed := map[cluster.TagID]bool{}
 	for _, tag := range table.Tags {
 		if g, governed := t.governing(tag.ID); governed && g.Until.After(tag.Until) {
 			tag.Until = g.Until
 		}
-		if sealed[tag.ID] = true; !t.ended(tag, passed) {
-			all = append(all, tag)
-		}
+		sealed[tag.ID], tag.Life = true, t.life(tag, passed)
+		all = append(all, tag)
 	}
 	for _, g := range t.Keeping.Tags {
 		if t.covers(g) && !sealed[g.ID] {
@@ -238,6 +260,7 @@ func (t Tenant) Describe(tag Tag) api.Tag {
 	d := api.Tag{
 		Name: tag.Name, Time: tag.Time, CreatedAt: tag.Created, KeepUntil: tag.Until,
 		Tenant: t.Name, TenantID: t.Head.Tenant.String(), Deleted: t.Deleted, State: api.TagPending, Proof: tag.Proof,
+		UniqueName: t.UniqueName(tag), Ended: tag.Life != InForce,
 	}
 	if tag.Group {
 		d.Group = migrate.GroupName(t.Settings.Group)
@@ -248,26 +271,6 @@ func (t Tenant) Describe(tag Tag) api.Tag {
 		d.State = api.TagLost
 	}
 	return d
-}
-
-// Pick returns the one of some tags that a name stands for. A group may get a tag whose name some tenant has used, and
-// there the first keeps it. If none has the name, the error names the others.
-func Pick[T any](all []T, tenant, name string, tagOf func(T) Tag) (first T, _ error) {
-	plain, at := make([]Tag, len(all)), -1
-	for i, one := range all {
-		if plain[i] = tagOf(one); plain[i].Name == name && (at < 0 || plain[i].Created.Before(plain[at].Created)) {
-			at = i
-		}
-	}
-	if at < 0 {
-		return first, Gone(tenant+" has no tag "+name, plain)
-	}
-	return all[at], nil
-}
-
-// Named is [Pick] for one tenant's tags.
-func Named(all []Tag, tenant, name string) (Tag, error) {
-	return Pick(all, tenant, name, func(t Tag) Tag { return t })
 }
 
 // Gone refuses a moment that a tenant doesn't have, and names the tags that can be read.
