@@ -31,9 +31,13 @@ Damage and an unconfirmed record are fields of `Keeping`, beside the hold, and `
 
 Asking the cluster about each deleted tenant that left the listing took 7 heads where a test allows 3. The backup now asks only if the copy has something that must be kept.
 The first test of damage showed none, since the janitor made the record anew from the tombstone.
+The unconfirmed record was at first a problem in the status. A roll waits for every problem to clear, so a cluster that was restored years ago would have stalled. It is now a hint.
+`TestRandomHistoriesThatGoBack` at first passed on 0.6.0, since it seldom drew a tag and a backup between a copy and its return. With those at fixed steps it fails there for each of three seeds.
 
 ## What remains
 
+- Workers that have all lost their disks can't tell storage from an old copy, so that too stops expiry until the operator confirms.
+- An open tenant in an old copy may seal a tag that was pending then with earlier content.
 - If every worker has lost its disk and storage is an old copy too, nobody remembers a hold. Nothing expires, but a purge works.
 - A tenant's own master key isn't in the record, so after an old copy only the backup's note of lost keys shows that it is gone.
 - If a head vanishes from a bucket and no loss is ever accepted, a copy that `backup restore` has replaced is pruned with its tags.
