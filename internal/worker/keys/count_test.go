@@ -40,7 +40,7 @@ func (w *world) count(key string) cluster.KeyCount {
 	return cluster.KeyCount{}
 }
 
-func (w *world) own(master string) Wrapping { return Wrapping{KMS: w.master(master), Own: true} }
+func (w *world) next() Wrapping { return Wrapping{KMS: w.master("new"), Own: true} }
 
 // before has something happen once, just before a call to storage.
 func (w *world) before(node, kind, prefix string, then func()) {
@@ -61,7 +61,7 @@ func TestAMasterKeyIsReleasedOnlyOnceNoKeyNeedsIt(t *testing.T) {
 	legacy := w.stored("other", other)
 	legacy.By = "" // as release 0.6.0 stored it
 	w.replace(legacy)
-	w.must(w.ring("admin").Rewrap(t.Context(), w.stored("acme", acme), w.own("new"), nil))
+	w.must(w.ring("admin").Rewrap(t.Context(), w.stored("acme", acme), w.next(), nil))
 	if c := w.count("old"); c.Released || !slices.Equal(c.Left.Tenants, []string{"other"}) {
 		t.Fatalf("with a key that has it by another URL: %+v", c)
 	}
@@ -70,7 +70,7 @@ func TestAMasterKeyIsReleasedOnlyOnceNoKeyNeedsIt(t *testing.T) {
 		t.Fatalf("with a key of which the service won't tell: %+v", c)
 	}
 	w.aws.Fail("old", "")
-	w.must(w.ring("admin").Rewrap(t.Context(), legacy, w.own("new"), nil))
+	w.must(w.ring("admin").Rewrap(t.Context(), legacy, w.next(), nil))
 
 	level.Own = level.NewTracker(level.Own.Range)
 	if c := w.count("old"); c.Released || !c.Counted || !c.Left.None() {
@@ -80,7 +80,7 @@ func TestAMasterKeyIsReleasedOnlyOnceNoKeyNeedsIt(t *testing.T) {
 	if e := w.Current().EarlierKeys[0]; e.Counted {
 		t.Fatalf("a count that found nothing outlasts a new key: %+v", e)
 	}
-	w.must(w.ring("admin").Rewrap(t.Context(), w.stored("restored", restored), w.own("new"), nil))
+	w.must(w.ring("admin").Rewrap(t.Context(), w.stored("restored", restored), w.next(), nil))
 	level.Own.Learn(level.Fifth.Stamp())
 	if c := w.count("old"); !c.Released {
 		t.Fatalf("with no key left: %+v", c)
@@ -94,7 +94,7 @@ func TestAForkFollowsARotationOrAShredOfItsSourceThatOvertakesIt(t *testing.T) {
 	w := newCountedWorld(t)
 	acme := w.mint("acme", Origin{KMS: w.master("old")})
 	from := Origin{From: "acme", FromKey: acme.ID()}
-	w.before("writer", "publish", PrefixOf("fork"), func() { w.must(w.ring("admin").Rewrap(t.Context(), w.stored("acme", acme), w.own("new"), nil)) })
+	w.before("writer", "publish", PrefixOf("fork"), func() { w.must(w.ring("admin").Rewrap(t.Context(), w.stored("acme", acme), w.next(), nil)) })
 	if r := w.stored("fork", w.mint("fork", from)); r.KMS != w.master("new") || !w.count("old").Released {
 		t.Errorf("the fork is under %s", r.KMS)
 	}

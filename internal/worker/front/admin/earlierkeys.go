@@ -2,12 +2,14 @@ package admin
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"paddock/api"
 	"paddock/internal/base/level"
 	"paddock/internal/cluster"
 	"paddock/internal/worker/keys"
+	"paddock/internal/worker/keys/kms"
 	"paddock/internal/worker/tenant/migrate"
 )
 
@@ -31,6 +33,12 @@ func earlierKeys(r *cluster.Record) (all []api.EarlierKey) {
 		all = append(all, d)
 	}
 	return all
+}
+
+// foundUnused says whether a count has found that no key in the cluster needs a master key.
+func foundUnused(r *cluster.Record, master string) bool {
+	counts := slices.DeleteFunc(slices.Clone(r.EarlierKeys), func(e cluster.EarlierKey) bool { return !e.Whole || !kms.Same(e.KMS, master) })
+	return len(counts) > 0 && !slices.ContainsFunc(counts, func(e cluster.EarlierKey) bool { return whyNeeded(r, e) != "" })
 }
 
 func earlierName(e cluster.EarlierKey) string {

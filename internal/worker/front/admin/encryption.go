@@ -110,6 +110,9 @@ func describeEncryption(r *cluster.Record, group string, now time.Time) api.Grou
 	g := r.Encryption[group]
 	d := api.GroupEncryption{Group: migrate.GroupName(group), KMS: g.KMS, Counted: g.Swept, Left: g.Left, ClearAt: g.ClearAt}
 	rotating := g.Rotating()
+	if len(g.Earlier) > 0 && !slices.ContainsFunc(g.Earlier, func(master string) bool { return !foundUnused(r, master) }) {
+		g.Needing = nil // they have left since the rotation
+	}
 	d.Rewrapping = rotating || len(g.Needing) > 0
 	if g.KMS == "" {
 		d.Summary = fmt.Sprintf("The group %s isn't encrypted.", d.Group)

@@ -158,3 +158,16 @@ func TestAGroupsRotationEndsThoughAnotherGroupStillHasItsEarlierVersion(t *testi
 		}
 	}
 }
+
+func TestAGroupStopsAskingForAMasterKeyThatTheCountHasReleased(t *testing.T) {
+	r := &cluster.Record{
+		Encryption:  map[string]cluster.Encryption{"books": {KMS: "hashivault://next", Rotated: true, Earlier: []string{"hashivault://old"}, Needing: []string{"drill"}}},
+		EarlierKeys: []cluster.EarlierKey{{KMS: "hashivault://old", Whole: true, Groups: []string{"books"}}},
+	}
+	for _, released := range []bool{false, true} {
+		r.EarlierKeys[0].Released = released
+		if d := describeEncryption(r, "books", time.Now()); d.Rewrapping == released || strings.Contains(d.Summary, "drill") == released || earlierKeys(r)[0].Free != released {
+			t.Errorf("released: %v, but %+v", released, d)
+		}
+	}
+}
