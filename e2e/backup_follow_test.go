@@ -90,7 +90,7 @@ func TestAContinuousBackupHasAllThatTheStatusSays(t *testing.T) {
 	cli().Prints("", "tenant undelete back")
 	tokens["back"] = s.token("back", "")
 	cli().Prints("", "group create other")
-	s.admin("PUT /v1/settings", `{"retention_s": 99999}`).is(http.StatusOK)
+	s.admin("PUT /v1/settings", `{"retention_s": 99999}`).refused(api.OutcomeUnknown).has("is stored") // since a worker is dead
 	s.admin("POST /v1/migrations", `{"has": "none", "name": "times-ten", "sql": "UPDATE t SET n = n * 10"}`).is(http.StatusCreated)
 	revoked := tokens["open"]
 	s.admin("DELETE /v1/tenants/open/tokens", "").is(http.StatusNoContent)
