@@ -33,7 +33,7 @@ func putReadable(ctx context.Context, place Place, key string, data []byte) erro
 		return err
 	}
 	size, err := place.Probe(ctx, key)
-	if err == nil && size != int64(len(data)) {
+	if err == nil && !sizeFits(size, int64(len(data))) {
 		err = fmt.Errorf("%s has %d bytes, and not %d", key, size, len(data))
 	}
 	if err != nil {
@@ -45,8 +45,7 @@ func putReadable(ctx context.Context, place Place, key string, data []byte) erro
 // holdings has the sizes of the objects that a place gives at once. It goes by their keys' hashes, since there may be tens of millions.
 type holdings map[uint64]int64
 
-// unprobed is the size of an object that was only listed.
-const unprobed = -1
+func sizeFits(found, wanted int64) bool { return found == wanted || found == s3.UnknownSize }
 
 func (h holdings) has(key string) bool {
 	_, ok := h[xxh3.HashString(key)]
@@ -56,7 +55,7 @@ func (h holdings) has(key string) bool {
 // hasFile is false for one that has been cut short.
 func (h holdings) hasFile(e entry, f file) bool {
 	size, ok := h[xxh3.HashString(e.fileKey(f))]
-	return ok && (size == f.Size || size == unprobed)
+	return ok && sizeFits(size, f.Size)
 }
 
 // contents returns the layers, parts and files that a place has, and gives at once. It reads a byte of each.
@@ -159,7 +158,7 @@ func takeInventory(ctx context.Context, place Place, sampleSize int) (*inventory
 					i := rand.N(sampleSize)
 					key, sample[i] = sample[i], key
 				}
-				return cmp.Or(in.note(key, tier, unprobed, nil), ctx.Err())
+				return cmp.Or(in.note(key, tier, s3.UnknownSize, nil), ctx.Err())
 			}
 			return ctx.Err()
 		}))

@@ -31,7 +31,7 @@ type Place interface {
 	Get(ctx context.Context, key string) ([]byte, error)
 	// ReadAt fills dst from an object, starting at offset. It fails as Get does.
 	ReadAt(ctx context.Context, key string, offset int64, dst []byte) error
-	// Probe reads an object's first byte, and returns its size. It fails as ReadAt does.
+	// Probe reads an object's first byte, and returns its size, or [s3.UnknownSize]. It fails as ReadAt does.
 	Probe(ctx context.Context, key string) (size int64, _ error)
 	// Delete returns once no power cut can bring the object back.
 	Delete(ctx context.Context, key string) error

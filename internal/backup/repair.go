@@ -41,7 +41,7 @@ func (h holdings) hasAll(all ...iter.Seq2[entry, error]) error {
 // filesIn returns those of the entry's files that the place has.
 func (e entry) filesIn(ctx context.Context, place Place) (left []file, _ error) {
 	for _, f := range e.Files {
-		if size, err := place.Probe(ctx, e.fileKey(f)); err == nil && size == f.Size {
+		if size, err := place.Probe(ctx, e.fileKey(f)); err == nil && sizeFits(size, f.Size) {
 			left = append(left, f)
 		} else if err != nil && !ruined(err) {
 			return nil, err

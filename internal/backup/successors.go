@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"paddock/api"
+	"paddock/internal/storage/s3"
 )
 
 // A backup takes a deletion as soon as it sees that, but a creation only if it comes to the name afterwards. So a tenant that is
@@ -29,7 +30,7 @@ func (p *pass) addSuccessors(ctx context.Context, base string) error {
 	}
 	first := p.next.Tenants
 	for _, part := range first {
-		p.stored[part.Hash], p.present[xxh3.HashString(part.key())] = part, unprobed
+		p.stored[part.Hash], p.present[xxh3.HashString(part.key())] = part, s3.UnknownSize
 	}
 	p.onlyNew, p.rest, p.next.Tenants = true, first, nil
 	defer func() { p.onlyNew = false }()

@@ -17,6 +17,8 @@ var (
 	ErrNoFile = errors.New("no such file in storage")
 	// ErrUnlisted means that a listing of files might lack some, until a store is back. See [MayBeIncomplete].
 	ErrUnlisted = errors.New("files can't be listed while one store that holds them is down, since another has restarted")
+	// ErrFull means that too many of a group's stores have no room for a file. They may still take heads.
+	ErrFull = errors.New("the stores' disks are full")
 	// ErrDeleted means that a file can't be stored, since it was deleted lately. Not all storage remembers that.
 	ErrDeleted = errors.New("the file was deleted")
 )

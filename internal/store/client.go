@@ -88,7 +88,7 @@ func (c *Client) retry(ctx context.Context, try func(context.Context, *slots.Map
 // final says whether asking again, or asking another store, would be of no use.
 func final(err error) bool {
 	return err == nil || errors.Is(err, storage.ErrStale) || errors.Is(err, errInvalid) || errors.Is(err, errLacksMark) || errors.Is(err, storage.ErrUnlisted) ||
-		errors.Is(err, storage.ErrNoFile) || errors.Is(err, disk.ErrDeleted) || errors.Is(err, storage.ErrWrongStorage)
+		errors.Is(err, storage.ErrNoFile) || errors.Is(err, disk.ErrDeleted) || errors.Is(err, storage.ErrWrongStorage) || errors.Is(err, storage.ErrFull)
 }
 
 func (c *Client) call(ctx context.Context, q *request) (reply []byte, err error) {

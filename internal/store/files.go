@@ -102,6 +102,9 @@ func (f *files) share(ctx context.Context, q *request) error {
 			return refusal
 		}
 	}
+	if errors.Is(first, storage.ErrFull) && errors.Is(second, storage.ErrFull) {
+		return storage.ErrFull
+	}
 	return fmt.Errorf("%w: no peer took the change: %s; %s", errUnavailable, first.Error(), second.Error())
 }
 

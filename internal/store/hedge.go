@@ -158,10 +158,10 @@ type race struct {
 	order    []string
 	replies  chan reply
 
-	started, running          int
-	startedAt                 time.Time // of the latest attempt
-	missing, elsewhere, wrong int
-	failure                   error
+	started, running                int
+	startedAt                       time.Time // of the latest attempt
+	missing, elsewhere, wrong, full int
+	failure                         error
 }
 
 func (r *race) next() {
@@ -204,7 +204,7 @@ func (r *race) check() {
 }
 
 // settles says whether one store's answer is the group's. Any one store may lack a file, the
-// latest map or its own directory, so those answers take two.
+// latest map, room or its own directory, so those answers take two.
 func (r *race) settles(err error) bool {
 	switch {
 	case errors.Is(err, storage.ErrNoFile):
@@ -217,6 +217,10 @@ func (r *race) settles(err error) bool {
 		r.wrong++
 		r.failure = fmt.Errorf("%w: %s", errUnavailable, err.Error())
 		return r.wrong == 2
+	case errors.Is(err, storage.ErrFull):
+		r.full++
+		r.failure = fmt.Errorf("%w: %s", errUnavailable, err.Error())
+		return r.full == 2
 	case !final(err):
 		r.failure = err
 	}

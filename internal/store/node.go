@@ -9,11 +9,13 @@ import (
 	"iter"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/base/parallel"
 	"paddock/internal/base/voting"
 	"paddock/internal/storage"
@@ -127,6 +129,8 @@ func (n *node) serve(caller context.Context, from string, id storage.ID, q *requ
 		n.metrics.fenced.Inc()
 	case errors.Is(err, disk.ErrRange) || errors.Is(err, disk.ErrDifferent):
 		err = fmt.Errorf("%w: %w", errInvalid, err)
+	case errors.Is(err, syscall.ENOSPC) && n.Level.Now() >= level.Fifth:
+		err = storage.ErrFull
 	}
 	return result, err
 }

@@ -236,6 +236,7 @@ var (
 var replyErrors = []error{
 	nil, errUnavailable, storage.ErrStale, errElsewhere, errInvalid, storage.ErrNoFile, disk.ErrDeleted, disk.ErrDamaged,
 	storage.ErrWrongStorage, errLacksMark, storage.ErrUnlisted,
+	storage.ErrFull, // from level 5
 }
 
 func encodeReply(result []byte, err error) [][]byte {

@@ -97,7 +97,10 @@ func (b Bucket) ReadAt(ctx context.Context, key string, offset int64, dst []byte
 	return readError(key, b.s.getRange(ctx, key, offset, dst))
 }
 
-// Probe reads an object's first byte, and returns its size. It fails as Get does.
+// UnknownSize stands for that of an object which nothing has given.
+const UnknownSize = -1
+
+// Probe reads an object's first byte, and returns its size, or [UnknownSize]. It fails as Get does.
 func (b Bucket) Probe(ctx context.Context, key string) (size int64, _ error) {
 	err := b.s.retry(ctx, 0, func(ctx context.Context) error {
 		out, err := b.s.client.GetObject(ctx, &s3.GetObjectInput{Bucket: b.s.bucket, Key: b.s.key(key), Range: aws.String("bytes=0-0")})
@@ -105,14 +108,13 @@ func (b Bucket) Probe(ctx context.Context, key string) (size int64, _ error) {
 			return err
 		}
 		defer out.Body.Close()
-		if _, err = fmt.Sscanf(aws.ToString(out.ContentRange), "bytes 0-0/%d", &size); err == nil {
-			_, err = io.Copy(io.Discard, out.Body)
-		} else if out.ContentLength != nil && *out.ContentLength == 0 { // some servers give an empty object whole
-			return ErrShort
+		if n, err := io.Copy(io.Discard, io.LimitReader(out.Body, 2)); err == nil && n == 0 && aws.ToString(out.ETag) != "" {
+			return ErrShort // some servers give an empty object whole
+		} else if n == 0 {
+			return errors.Join(errBadReply, err)
 		}
-		if err != nil {
-			return fmt.Errorf("%w: %w", errBadReply, err)
-		}
+		size = UnknownSize
+		_, _ = fmt.Sscanf(aws.ToString(out.ContentRange), "bytes 0-0/%d", &size) // HTTP lets a server leave that out
 		return nil
 	})
 	if code(err) == "InvalidRange" {
