@@ -58,8 +58,9 @@ func (r *rig) awaitCursors(group []string) {
 	}
 }
 
-// hasAll checks one store by itself: it has the tenants' heads, and their files but for the first few, which are deleted.
-func (r *rig) hasAll(store string, deleted, tenants int) {
+// hasAll checks the first store by itself: it has the tenants' heads, and their files but for the first few, which are deleted.
+func (r *rig) hasAll(deleted, tenants int) {
+	const store = "a"
 	r.Helper()
 	r.each(0, tenants, func(ctx context.Context, i int) error {
 		var state storage.State
@@ -104,7 +105,7 @@ func TestAProvedStoreTakesOnlyWhatItMissed(t *testing.T) {
 			r.deleteFiles(10)
 			r.start("a")
 			r.awaitUp()
-			r.hasAll("a", 10, 80)
+			r.hasAll(10, 80)
 			if more := r.fullPasses(group...) - before; more > 0 {
 				t.Errorf("the restart has cost %d full passes", more)
 			}
@@ -128,7 +129,7 @@ func TestPeersThatRestartMeanwhileStillKnowWhatAStoreMissed(t *testing.T) {
 	}
 	r.start("a")
 	r.awaitUp()
-	r.hasAll("a", 5, 40)
+	r.hasAll(5, 40)
 	if passes := r.fullPasses(first...); passes > 0 {
 		t.Errorf("there were %d full passes", passes)
 	}
@@ -149,7 +150,7 @@ func TestAPeerThatHasLostItsLogIsComparedInFull(t *testing.T) {
 		r.start(store)
 	}
 	r.awaitUp()
-	r.hasAll("a", 0, 40)
+	r.hasAll(0, 40)
 	if passes := r.fullPasses("a"); passes != 2 {
 		t.Errorf("the store has made %d full passes", passes)
 	}
@@ -172,7 +173,7 @@ func TestACopyOfADiskIsComparedInFullBothWays(t *testing.T) {
 	r.spoil("a") // as a copy may be whose packs and index are from different moments
 	r.start("a")
 	r.awaitUp()
-	r.hasAll("a", 5, 40)
+	r.hasAll(5, 40)
 	if own, peers := r.fullPasses("a"), r.fullPasses("b", "c")-before; own != 2 || peers != 2 {
 		t.Errorf("the store has made %d full passes, and its peers %d", own, peers)
 	}
@@ -199,7 +200,7 @@ func TestAProvedStoreChecksItsFilesInTheBackground(t *testing.T) {
 	r.start("a")
 	r.await("the damage to be found with no read", func() bool { return r.counter("a", "paddock_store_damaged_reads_total") > 0 })
 	r.awaitUp()
-	r.hasAll("a", 0, 40)
+	r.hasAll(0, 40)
 }
 
 func TestARestartForgetsNoDoubtAboutFiles(t *testing.T) {

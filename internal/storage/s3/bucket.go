@@ -108,7 +108,7 @@ func (b Bucket) Probe(ctx context.Context, key string) (size int64, _ error) {
 			return err
 		}
 		defer out.Body.Close()
-		if n, err := io.Copy(io.Discard, io.LimitReader(out.Body, 2)); err == nil && n == 0 && aws.ToString(out.ETag) != "" {
+		if n, err := io.Copy(io.Discard, io.LimitReader(out.Body, 2)); err == nil && n == 0 {
 			return ErrShort // some servers give an empty object whole
 		} else if n == 0 {
 			return errors.Join(errBadReply, err)

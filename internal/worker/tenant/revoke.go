@@ -7,13 +7,14 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
+	"paddock/internal/storage"
 	"paddock/internal/worker/record"
 	"paddock/internal/worker/tenant/lifecycle"
 	"paddock/internal/worker/tenant/settings"
 )
 
 // A head whose Publish failed may have won, so none may go back behind it.
-var errLaterCheckpoint = errors.New("the tenant's files are damaged, and its last checkpoint hasn't been published")
+var errLaterCheckpoint = errors.New("the tenant's files are damaged or storage is full, and its last checkpoint hasn't been published")
 
 // endTokens ends a subject's, or with none all. Epochs rise, except that the end of all tokens undoes what a fast clock has
 // left. That revives none: the tenant's own must have the very epoch, and an issuer's are from before the cutoff.
@@ -45,7 +46,7 @@ func revokeOf(ctx context.Context, a *attempt, subject string) (call.Answer, err
 		if err := a.t.settings.Load().Revoked.CheckRoom(subject); err != nil {
 			return call.Answer{}, err
 		}
-		if answer, err := a.reconfigure(ctx, func(s *Settings) { endTokens(s, subject, cutoff) }); !damaged(err) {
+		if answer, err := a.reconfigure(ctx, func(s *Settings) { endTokens(s, subject, cutoff) }); !damaged(err) && !errors.Is(err, storage.ErrFull) {
 			return answer, err
 		}
 	}
