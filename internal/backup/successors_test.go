@@ -19,13 +19,12 @@ func TestATenantThatIsRenamedDuringARunIsUnderItsNewName(t *testing.T) {
 			r.touch("0-new")
 			r.remove("zzz-old")
 		})
-		before := func(key string) error {
+		r.place.before.Store(new(func(key string) error {
 			if strings.HasPrefix(key, filesFolder) {
 				rename()
 			}
 			return nil
-		}
-		r.place.before.Store(&before)
+		}))
 		s, err := Load(t.Context(), r.place, r.mustRun().Snapshot)
 		r.must(err)
 		_, old := s.find(t.Context(), r.place, "zzz-old")
