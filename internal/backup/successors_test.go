@@ -23,7 +23,7 @@ func TestATenantThatIsRenamedDuringARunIsUnderItsNewName(t *testing.T) {
 			if strings.HasPrefix(key, filesFolder) {
 				rename()
 			}
-			return nil
+			return t.Context().Err()
 		}))
 		s, err := Load(t.Context(), r.place, r.mustRun().Snapshot)
 		r.must(err)
