@@ -28,6 +28,8 @@ var open = []bug{
 	{"ended-token-works-without-storage", always, 1, 6},
 	{"gateway-delivers-abandoned-call", always, 1, 5},
 	{"go-pool-refuses-one-correct-call", always, 1, 5},
+	{"knex-fails-for-good-after-one-refusal", always, 1, 5},
+	{"knex-fails-for-good-after-proxy-reload", always, 1, 8},
 	{"knex-stays-in-transaction-after-failed-commit", always, 1, 5},
 	{"large-request-passes-the-bound", sometimes, 1, 20},
 	{"lent-transaction-lost-to-search-internals", sometimes, 1, 5},
@@ -54,6 +56,7 @@ var open = []bug{
 	{"staggered-power-cut-needs-operator", sometimes, 1, 35},
 	{"stop-fails-socket-call-on-its-way", always, 1, 5},
 	{"superseded-writer-stores-its-file", always, 1, 6},
+	{"timeout-behind-proxy-stalls-tenant", sometimes, 1, 12},
 	{"turso-replica-keeps-its-writes", always, 1, 5},
 	{"turso-replica-reads-otherwise", always, 1, 5},
 	{"upgrade-changes-abs-of-negative-zero", always, 1, 5},
@@ -63,6 +66,8 @@ var open = []bug{
 var untested = map[string]string{
 	"idle-connections-close-at-the-limit":       "it needs a send in the instant of the close; the tests of internal/base/httpconn show the close",
 	"imported-django-regex-is-ascii":            "it needs Django, so TestAnImportedPatternWithNoMarkIsStillASCII in clients/c/test shows it",
+	"dashboard-shows-false-states":              "it needs a browser, which the rig lacks",
+	"paused-standby-holds-writes-for-a-second":  "it needs a proxy in a standby's zone, and tells a second from a third of one, which busy cores blur",
 	"starved-fleet-refuses-after-losing-a-zone": "it was seen only on a dozen starved machines",
 	"swamped-group-recovers-slowly":             "it needs minutes of load on three cores, and on busy ones a case could fail in its set-up",
 }

@@ -1,17 +1,13 @@
 """A call that is on its way over a WebSocket fails when its proxy stops."""
 
-from rig import Node, Verdict, World, hrana, until
-from rig.tenant import Tenant
+from rig import Verdict, World, hrana
 from rig.websocket import Socket
 
 
 def check(w: World) -> Verdict:
     cluster = w.cluster()
     t = cluster.tenant("acme", "CREATE TABLE t(v)")
-    proxy = Node("proxy", w.path("proxy"), next(w.ports))
-    proxy.argv = [w.binary, "proxy", "--url", cluster.workers[0].url, "--listen", f"127.0.0.1:{proxy.http}"]
-    proxy.start()
-    assert until(lambda: Tenant(t.name, t.token, [proxy.http]).sql("SELECT 1").good, 30), "the proxy doesn't serve"
+    proxy = w.proxy(cluster)
     socket = Socket(proxy.http, t.name, "hrana2")
 
     def ask(*messages: hrana.Json) -> str:

@@ -5,7 +5,8 @@ import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 
-from rig.cluster import ENV, Cluster
+from rig.cluster import ENV, Cluster, Node
+from rig.waiting import until
 
 Verdict = tuple[bool, str]  # whether all was right, and what was seen
 
@@ -62,3 +63,11 @@ class World:
         file = folder / f"{name}.sql"
         file.write_bytes(sql.encode())
         return file
+
+    def proxy(self, cluster: Cluster) -> Node:
+        """Starts one, and returns once it serves."""
+        proxy = Node("proxy", self.path("proxy"), next(self.ports))
+        proxy.argv = [self.binary, "proxy", "--url", cluster.workers[0].url, "--listen", f"127.0.0.1:{proxy.http}"]
+        proxy.start()
+        assert until(proxy.is_ready, 30), "the proxy doesn't serve"
+        return proxy
