@@ -34,7 +34,8 @@ A process of Python or PHP pays one round trip for each query up to its first st
 |---|---|
 | Stream, and after a failure run the query again and compare the rows so far | Not built. It fails whenever the data has changed, and PHP would miss that too |
 | Take the result whole only in PHP | Any loop of the form `while (sqlite3_step(s) == SQLITE_ROW)` has the same fault |
-| **Take it whole, unless the name has `stream=1`** | Chosen. It also survives a failover. By [the earlier figures](sqlite-library.md#large-results), the first row of a gigabyte comes after 8 s in place of 0.1, and it needs that much temporary disk |
+| Take it whole, unless an option says to stream | Built, and deleted. It kept all the code for late failures, where a full disk then gave a wrong row. `LIMIT` and `TMPDIR` serve the programs that would have used it |
+| **Take it whole** | Chosen. It also survives a failover. By [the earlier figures](sqlite-library.md#large-results), the first row of a gigabyte comes after 8 s in place of 0.1, and it needs that much temporary disk |
 
 ## Waiting
 
@@ -42,4 +43,9 @@ The library can't tell whether another thread is able to run. Which thread last 
 So while a connection of the process has written and holds the turn, the others wait as SQLite would, by their `busy_timeout`. The server sees nobody waiting, and so leaves the holder alone.
 Once that holder has ended, they all join the server's queue, so none starves. Concurrent transactions hold no turn, and so wait for nothing.
 
-A lock for each tenant in Ruby's helper would have mended only Ruby, and would make its readers wait. The library still can't see two Ruby processes that each wait for a turn that the other holds. The server ends that after 5 s.
+A lock for each tenant in Ruby's helper would have mended only Ruby, and would make its readers wait.
+
+That rule alone had two faults:
+
+- A `BEGIN IMMEDIATE` failed behind a long transaction, where 0.6.0 had queued, and the `engine_for` of 0.6.0 then went on with no transaction. So a `BEGIN` that would wait for 5 s, as Python's does, goes to the server at once. To let it succeed and fail its first statement would have told the program of a lock that it lacked.
+- Two Ruby processes could each wait for a turn that the other held. To refuse every write while the process has any turn would fail writes to idle tenants. So such a write is sent with a patience of 250 ms. That bounds the wait for its commit too, so a send in doubt is repeated with the usual patience.

@@ -5,7 +5,7 @@
 A trial by an independent tester (a model) found that only JavaScript and Go could use Paddock. With PostgreSQL's protocol, every framework failed on the dialect.
 A sketch of 98 lines in place of `libsqlite3` ran most of five frameworks, but had no TLS, retries or locks, lost NULs, and left most entry points acting on an empty local database.
 
-[A later entry](library-failures.md) changes when it describes a statement, and makes the streaming of large results a choice.
+[A later entry](library-failures.md) changes when it describes a statement, and takes large results whole again.
 
 ## How it takes SQLite's place
 

@@ -8,4 +8,4 @@ Severity: wrong
 
 **Cause.** The SQLite library gave a cursor's late `UNAVAILABLE` the same code as a refusal before the first row.
 
-**Fix.** A result is taken whole, and sent for again if it is cut short. With `stream=1`, a late failure is never `SQLITE_BUSY`. `TestAStreamedResultIsNeverBusyAfterItsFirstRow` shows it.
+**Fix.** A result is taken whole, and sent for again if it is cut short. `TestAResultThatAMoveCutsShortGivesEachRowOnce` shows it.

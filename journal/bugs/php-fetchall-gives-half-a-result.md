@@ -8,4 +8,4 @@ Severity: wrong
 
 **Cause.** The SQLite library handed out the rows of a result over 32 MiB as they came. PHP's `fetchAll()` takes an error after the first row for the end.
 
-**Fix.** [The first step takes the whole result](../library-failures.md#results), unless the name has `stream=1`. A very large one then needs temporary disk, and its first row comes only with its last. `TestAConnectionInDoubtGoesNoFurther` shows it.
+**Fix.** [The first step takes the whole result](../library-failures.md#results). A very large one then needs temporary disk, and its first row comes only with its last. `TestAConnectionInDoubtGoesNoFurther` shows it.

@@ -478,6 +478,5 @@ void answer_free(struct answer *a) {
     free_error(&a->refusal);
     columns_free(a->columns, a->column_count);
     spool_free(&a->rows);
-    failure_clear(&a->late);
     *a = (struct answer){0};
 }

@@ -3,7 +3,6 @@
 
 #include <sqlite3.h>
 
-#include "failure.h"
 #include "request.h"
 #include "spool.h"
 
@@ -49,11 +48,9 @@ struct answer {
     int column_count;
     bool read_only;
     struct spool rows;
-    long long row_count; // of the whole ones that have come
+    long long row_count;
     struct counter counters[STEP_COUNT];
     long long total_added; // by its statement. The connection works that out
-
-    struct failure late; // what has ended a cursor after its first rows, or nothing
 
     bool malformed;
     int local_errno; // why this process couldn't keep the answer

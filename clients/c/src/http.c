@@ -151,6 +151,7 @@ static char *encode(const struct http *h, const struct post *p, size_t *size) {
                         "Content-Type: application/json; paddock=keyed\r\nContent-Length: %llu\r\n",
                         h->name->tenant, p->path, h->name->host, h->name->token, p->key,
                         p->stamp_ms, (unsigned long long)p->size);
+    if (p->patience_ms) sqlite3_str_appendf(s, "Paddock-Patience: %d\r\n", p->patience_ms);
     if (*machine) {
         sqlite3_str_appendf(s, "Paddock-Clock: %s-%016llx-%lld\r\n", machine, h->clock,
                             now_ms(CLOCK_BOOTTIME));
@@ -162,22 +163,14 @@ static char *encode(const struct http *h, const struct post *p, size_t *size) {
     return sqlite3_str_finish(s);
 }
 
-static struct delivery conclude(struct http *h, CURLcode rc) {
-    const struct response *r = &h->response;
-    struct delivery d = {rc, r->status, .sent = true, .arriving = !rc && r->part != PART_END};
-    if (rc || (!d.arriving && r->closes)) http_close(h);
-    return d;
-}
-
-struct delivery http_receive(struct http *h, bool wait, struct answer *a) {
+static CURLcode receive_all(struct http *h, struct answer *a) {
     CURLcode rc = CURLE_OK;
-    if (h->response.status && h->cancelled(h->context)) rc = CURLE_ABORTED_BY_CALLBACK;
-    if (!rc && wait && !h->may_have_bytes) rc = await(h, POLLIN);
-    return conclude(h, rc ? rc : read_some(h, a));
-}
-
-static bool has_first_rows(const struct delivery *d, const struct answer *a) {
-    return d->status == 200 && a->baton && a->row_count && !a->finished && !a->refusal.message;
+    while (!rc && h->response.part != PART_END) {
+        if (h->response.status && h->cancelled(h->context)) return CURLE_ABORTED_BY_CALLBACK;
+        if (!h->may_have_bytes) rc = await(h, POLLIN);
+        if (!rc) rc = read_some(h, a);
+    }
+    return rc;
 }
 
 struct delivery http_post(struct http *h, const struct post *p, long timeout_s, struct answer *a) {
@@ -193,12 +186,11 @@ struct delivery http_post(struct http *h, const struct post *p, long timeout_s, 
     h->timeout_s = timeout_s;
     h->may_have_bytes = false;
     bool whole = false;
-    struct delivery d = conclude(h, send_all(h, request, size, a, &whole));
+    rc = send_all(h, request, size, a, &whole);
     sqlite3_free(request);
-    while (d.arriving && !(whole && p->streams && has_first_rows(&d, a)))
-        d = http_receive(h, true, a);
-    if (!whole) http_close(h);
-    return d;
+    if (!rc) rc = receive_all(h, a);
+    if (rc || !whole || h->response.closes) http_close(h);
+    return (struct delivery){rc, h->response.status, .sent = true};
 }
 
 void http_close(struct http *h) {

@@ -30,22 +30,18 @@ struct post {
     char key[33];
     long long stamp_ms;
     const struct request *request;
-    bool streams; // its first rows are wanted before its last
+    int patience_ms; // for how long the server may keep it waiting, or 0 for the usual
 };
 
 struct delivery {
     CURLcode result;
     long status;
-    bool sent;     // some of the request may have arrived
-    bool arriving; // all is well so far, and the rest of the answer is for http_receive
+    bool sent; // some of the request may have arrived
 };
 
 long long now_ms(clockid_t clock);
 
 struct delivery http_post(struct http *h, const struct post *p, long timeout_s, struct answer *a);
-
-// Takes the next bytes of an answer that is arriving. Without wait, there may be none.
-struct delivery http_receive(struct http *h, bool wait, struct answer *a);
 
 void http_close(struct http *h);
 

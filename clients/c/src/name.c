@@ -65,7 +65,6 @@ static bool set_option(struct name *n, bool *tls, const char *key, const char *v
     if (strcmp(key, "ca_file") == 0) return replace(&n->ca_file, value);
     if (strcmp(key, "server_functions") == 0) return replace(&n->server_functions, value);
     if (strcmp(key, "tls") == 0) return set_switch(tls, value);
-    if (strcmp(key, "stream") == 0) return set_switch(&n->streams, value);
     if (strcmp(key, "mode") == 0) {
         n->read_only = strcmp(value, "ro") == 0;
         return n->read_only || strcmp(value, "rw") == 0 || strcmp(value, "rwc") == 0;
@@ -88,7 +87,7 @@ static int parse_options(struct name *n, bool *tls, char *options, struct failur
         if (!known) {
             return fail(f, SQLITE_CANTOPEN,
                         "paddock: the option \"%.16s\" is unknown or has a wrong value. There are "
-                        "token, tls=0|1, ca_file, mode=ro|rw, request_timeout, stream=0|1 "
+                        "token, tls=0|1, ca_file, mode=ro|rw, request_timeout "
                         "and server_functions",
                         key);
         }

@@ -13,7 +13,6 @@ struct name {
     char *token, *ca_file, *server_functions;
     long timeout_s;
     bool read_only;
-    bool streams; // a large result's first rows are wanted before its last
 };
 
 // Returns what follows "paddock:" in a name that is meant for Paddock, and otherwise NULL. Since

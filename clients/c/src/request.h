@@ -16,6 +16,7 @@ struct request {
     enum sql_kind kind;
     sqlite3_value **arguments; // one that is NULL stands for SQL's NULL
     int argument_count;
+    bool brief; // it had better be refused than wait long for the write turn
 
     // The preludes, which a run may have before its statement, in this order.
     bool counts_first; // for STEP_TOTAL_BEFORE

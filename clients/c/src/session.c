@@ -12,10 +12,8 @@ enum {
     PATIENCE_MS = 15000, // from the first failure. A failover takes up to 10 s
     FIRST_PAUSE_MS = 10,
     LONGEST_PAUSE_MS = 500,
+    BRIEF_MS = 250,
     HASTY_TIMEOUT_S = 2, // for a request whose answer isn't needed
-    // A server gives up a cursor that isn't read. So a slow program takes its rows ahead of need.
-    READ_AHEAD_EVERY_MS = 1000,
-    READS_AHEAD = 256,
 };
 
 static unsigned forks;
@@ -51,11 +49,6 @@ static void leave_parent(struct session *s) {
     if (s->forks == forks) return;
     s->forks = forks;
     http_abandon(&s->http);
-    if (s->arriving) {
-        fail(&s->arriving->late, SQLITE_IOERR,
-             "paddock: the rest of the result goes to the parent of this process");
-        s->arriving = NULL;
-    }
     if (!is_held(s->baton)) return;
     end(s, "its transaction or temporary tables belong to the parent of this process");
     free(s->baton);
@@ -76,6 +69,8 @@ static bool has_code(const struct server_error *e, const char *code) {
     return e->code && strcmp(e->code, code) == 0;
 }
 
+static bool is_busy(int code) { return (code & 0xff) == SQLITE_BUSY; }
+
 static int report(struct failure *f, const struct server_error *e) {
     int code = result_code(e->extended_code);
     return fail(f, code == SQLITE_ERROR ? result_code(e->code) : code, "%s", e->message);
@@ -84,7 +79,6 @@ static int report(struct failure *f, const struct server_error *e) {
 // What one send has shown.
 struct verdict {
     bool answered; // the session goes on with the answer's baton
-    bool arriving; // though that answer isn't whole yet
     bool doubtful; // a send that had no such answer may have been applied
     bool retry;    // the failure may pass
 };
@@ -119,7 +113,6 @@ static struct verdict judge(const struct session *s, const struct delivery *d, s
                             struct failure *f) {
     const char *name = s->http.name->display;
     struct verdict v = {.doubtful = d->sent};
-    if (d->arriving) return (struct verdict){.answered = true, .arriving = true};
     bool whole = d->result == CURLE_OK && answer_end(a);
     if (whole && a->refusal.message && (d->status == 200 || a->names_refusal))
         return judge_refusal(d, a, f);
@@ -144,7 +137,8 @@ static struct verdict judge(const struct session *s, const struct delivery *d, s
     return v;
 }
 
-static struct verdict send_until_known(struct session *s, const struct post *p, int patience_ms,
+// Only a first send is brief, and its refusal is final. Any doubt is worth the usual wait.
+static struct verdict send_until_known(struct session *s, struct post *p, int patience_ms,
                                        struct answer *a, struct failure *f) {
     bool doubtful = false;
     long long deadline = 0;
@@ -157,6 +151,8 @@ static struct verdict send_until_known(struct session *s, const struct post *p, 
         v.doubtful = doubtful |= v.doubtful;
         if (v.answered) return v;
         answer_free(a);
+        if (p->patience_ms && !doubtful && is_busy(f->code)) return (struct verdict){0};
+        p->patience_ms = 0;
         if (!deadline) deadline = now_ms(CLOCK_MONOTONIC) + patience_ms;
         if (!v.retry || now_ms(CLOCK_MONOTONIC) >= deadline || s->http.cancelled(s->http.context))
             return v;
@@ -171,7 +167,7 @@ static yajl_gen make_post(const struct session *s, const struct request *r, stru
     sqlite3_snprintf(sizeof p->key, p->key, "%016llx%016llx", key[0], key[1]);
     p->path = r->type == REQUEST_CURSOR ? "v3/cursor" : "v2/pipeline";
     p->request = r;
-    p->streams = r->type == REQUEST_CURSOR && s->http.name->streams;
+    p->patience_ms = r->brief ? BRIEF_MS : 0;
     p->stamp_ms = now_ms(CLOCK_REALTIME);
     yajl_gen body = request_encode(r, s->baton);
     if (body) yajl_gen_get_buf(body, &p->body, &p->size);
@@ -188,8 +184,6 @@ static struct verdict exchange(struct session *s, const struct request *r, int p
     }
     struct verdict v = send_until_known(s, &p, patience_ms, a, f);
     yajl_gen_free(body);
-    s->arriving = v.arriving ? a : NULL;
-    s->received_ms = now_ms(CLOCK_MONOTONIC_COARSE);
     if (!v.answered) return v;
 
     failure_clear(f);
@@ -220,49 +214,6 @@ static struct verdict catch_up(struct session *s, int patience_ms, struct failur
         fail(f, SQLITE_IOERR, "paddock: the server hasn't rolled back the last transaction");
     }
     return (struct verdict){.answered = !f->code, .retry = v.retry};
-}
-
-static bool is_busy(int code) { return (code & 0xff) == SQLITE_BUSY; }
-
-// A cursor only reads, and its baton stays good however it ends. Rows that have been handed over
-// can't be taken back, so it is never sent again.
-static void receive(struct session *s, bool wait) {
-    struct answer *a = s->arriving;
-    s->http.problem[0] = 0;
-    struct delivery d = http_receive(&s->http, wait, a);
-    s->received_ms = now_ms(CLOCK_MONOTONIC_COARSE);
-    if (d.arriving) return;
-    s->arriving = NULL;
-    struct failure cause = {0};
-    if (judge(s, &d, a, &cause).answered) {
-        if (a->error.message) report(&a->late, &a->error);
-    } else {
-        fail(&a->late, cause.code, "%s (the result is cut short after %lld rows)", cause.message,
-             a->row_count);
-    }
-    // After SQLITE_BUSY a program steps again, which would give it the first rows twice.
-    if (is_busy(a->late.code)) a->late.code = SQLITE_IOERR;
-    failure_clear(&cause);
-}
-
-void session_await_row(struct session *s, struct answer *a, long long row) {
-    leave_parent(s);
-    if (s->arriving != a) return;
-    if (now_ms(CLOCK_MONOTONIC_COARSE) - s->received_ms >= READ_AHEAD_EVERY_MS) {
-        s->http.may_have_bytes = true;
-        for (int i = 0; i < READS_AHEAD && s->arriving && s->http.may_have_bytes; i++)
-            receive(s, false);
-    }
-    while (s->arriving && a->row_count <= row) receive(s, true);
-}
-
-void session_drop(struct session *s, struct answer *a) {
-    leave_parent(s);
-    if (s->arriving == a) {
-        http_close(&s->http);
-        s->arriving = NULL;
-    }
-    answer_free(a);
 }
 
 // The cause goes only to the log: Laravel runs a statement again if its error has words such as
@@ -350,7 +301,8 @@ static int run(struct session *s, const struct request *r, const struct control 
     struct scanner sql = {r->sql, strlen(r->sql)};
     bool takes_turn = t->begin && strcmp(t->begin, "BEGIN") != 0;
     bool writes = takes_turn || sql_writes(sql, r->kind);
-    int rc = writes || (t->wrote && transaction_commits(t, c)) ? turn_await(&s->turn, &s->http) : 0;
+    bool needs_turn = writes || (t->wrote && transaction_commits(t, c));
+    int rc = needs_turn ? turn_await(&s->turn, &s->http, c->verb == VERB_BEGIN) : SQLITE_OK;
     if (rc) {
         fail(f, rc, "%s", sqlite3_errstr(rc));
         if (t->wrote || takes_turn) settle(s, r, c, (struct verdict){0}, f);
@@ -360,6 +312,7 @@ static int run(struct session *s, const struct request *r, const struct control 
     struct request sent = *r;
     sent.defers_keys = s->defers_keys;
     sent.begin = t->begin;
+    sent.brief = writes && !t->wrote && turn_may_block_holder(&s->turn);
     deliver(s, &sent, c, a, f);
     t->wrote |= writes && t->phase && !is_busy(f->code);
 
@@ -418,7 +371,6 @@ static int serve(struct session *s, const struct request *r, struct answer *a, s
 
 int session_send(struct session *s, const struct request *r, struct answer *a, struct failure *f) {
     leave_parent(s);
-    while (s->arriving) receive(s, true);
     serve(s, r, a, f);
     const struct transaction *t = &s->transaction;
     bool holds = t->phase == PHASE_OPEN && t->wrote && has_turn(s->baton);

@@ -12,28 +12,17 @@ struct session {
     char *baton; // it may still be inside a transaction that the program has left
     struct transaction transaction;
     struct turn turn;
-    bool defers_keys;        // the program has asked for that, for the transaction that comes next
-    bool in_doubt;           // the last statement got OUTCOME_UNKNOWN
-    struct failure ended;    // what every later request gets
-    struct answer *arriving; // a cursor's, whose first rows have been handed over; or NULL
-    long long received_ms;   // when that was last read
-    unsigned forks;          // tells the process that last used it from that one's children
+    bool defers_keys;     // the program has asked for that, for the transaction that comes next
+    bool in_doubt;        // the last statement got OUTCOME_UNKNOWN
+    struct failure ended; // what every later request gets
+    unsigned forks;       // tells the process that last used it from that one's children
 };
 
 void session_start(struct session *s, const struct name *name, bool (*cancelled)(void *),
                    void *context);
 
 // Returns the code of f. The caller frees the answer, whose counters hold even after an error.
-// With stream=1, a very large result is still arriving afterwards, so the answer must stay where it
-// is.
 int session_send(struct session *s, const struct request *r, struct answer *a, struct failure *f);
-
-// Comes before the program reads a row of an answer. Unless the answer then has that row, counting
-// from 0, it has ended, and its late failure says how.
-void session_await_row(struct session *s, struct answer *a, long long row);
-
-// Frees an answer, and gives up any of it that has yet to arrive.
-void session_drop(struct session *s, struct answer *a);
 
 // A session that has ended counts as inside a transaction. So a program's COMMIT or ROLLBACK isn't
 // skipped but fails, and its pool drops the connection.

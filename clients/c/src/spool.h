@@ -24,7 +24,7 @@ struct spool {
     EVP_CIPHER_CTX *writing, *reading; // each goes once through the file's key stream
 };
 
-// These set errno if they return false.
+// These set errno if they return false. After that, a spool can only be freed.
 bool spool_write(struct spool *s, const void *bytes, size_t size);
 bool spool_read(struct spool *s, void *bytes, size_t size);
 void spool_free(struct spool *s);

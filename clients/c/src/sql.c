@@ -251,6 +251,7 @@ struct pragma sql_pragma(struct scanner s) {
 bool sql_writes(struct scanner s, enum sql_kind kind) {
     if (kind != SQL_OTHER) return kind == SQL_CHANGE || kind == SQL_DEFINE;
     struct pragma p = sql_pragma(s);
+    if (token_names(p.name, "optimize") || token_names(p.name, "incremental_vacuum")) return true;
     if (p.value.size)
         return token_names(p.name, "user_version") || token_names(p.name, "application_id");
     return IS_ANY(first_token(&s), "vacuum", "analyze", "reindex");

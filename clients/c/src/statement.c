@@ -108,7 +108,7 @@ void statement_need_columns(struct statement *s) {
 static void stop(struct statement *s) {
     REAL(reset)(s->row);
     if (s->running && s->kind == SQL_CHANGE) connection_count(s->connection, &s->answer);
-    session_drop(&s->connection->session, &s->answer);
+    answer_free(&s->answer);
     s->rows_read = 0;
     if (!s->running) return;
     s->running = false;
@@ -283,15 +283,6 @@ static int load_row(struct statement *s) {
     return rc == SQLITE_ROW ? SQLITE_OK : fail_locally(&s->failure, rc);
 }
 
-// Says whether there is another row. If not, it notes any failure that has ended the result.
-static bool await_row(struct statement *s) {
-    struct answer *a = &s->answer;
-    session_await_row(&s->connection->session, a, s->rows_read);
-    if (s->rows_read < a->row_count) return true;
-    if (a->late.code) fail(&s->failure, a->late.code, "%s", a->late.message);
-    return false;
-}
-
 static int step(struct statement *s) {
     failure_clear(&s->failure);
     s->stepped = true;
@@ -300,7 +291,7 @@ static int step(struct statement *s) {
     } else if (!s->running) {
         run(s);
     }
-    if (!s->failure.code && await_row(s) && !load_row(s)) {
+    if (!s->failure.code && s->rows_read < s->answer.row_count && !load_row(s)) {
         connection_trace(s->connection, SQLITE_TRACE_ROW, s->handle, NULL);
         return SQLITE_ROW;
     }

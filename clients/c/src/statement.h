@@ -1,6 +1,5 @@
 // A statement of a tenant. Its first step runs it at the server and takes the whole result, so
-// a request can be sent again whenever it fails. Only with stream=1 does a very large one come
-// as it is read.
+// a request can be sent again whenever it fails.
 #pragma once
 
 #include "connection.h"

@@ -7,6 +7,7 @@
 
 enum {
     SILENCE_MS = 60000, // after which the server has taken the turn back
+    KEEPING_MS = 5000,  // after which it does if a writer waits there
     ASK_EVERY_MS = 500,
 };
 
@@ -47,9 +48,10 @@ void turn_note(struct turn *t, const char *tenant) {
     unlock();
 }
 
+// NULL stands for any tenant.
 static bool is_held(const char *tenant, unsigned long long before) {
     for (const struct turn *t = holders; t; t = t->next) {
-        if (t->serial < before && strcmp(t->tenant, tenant) == 0 &&
+        if (t->serial < before && (!tenant || strcmp(t->tenant, tenant) == 0) &&
             now_ms(CLOCK_MONOTONIC) - t->used_ms < SILENCE_MS)
             return true;
     }
@@ -58,8 +60,8 @@ static bool is_held(const char *tenant, unsigned long long before) {
 
 // Once the present holder has ended, its thread has shown that it runs, and the server's queue is
 // the fair place to wait. A handler may let other threads run only for as long as it does.
-int turn_await(const struct turn *t, const struct http *h) {
-    if (t->tenant) return SQLITE_OK;
+int turn_await(const struct turn *t, const struct http *h, bool begins) {
+    if (t->tenant || (begins && t->timeout_ms >= KEEPING_MS)) return SQLITE_OK;
     long long deadline = now_ms(CLOCK_MONOTONIC) + t->timeout_ms;
     int rc = SQLITE_OK;
     lock();
@@ -77,4 +79,12 @@ int turn_await(const struct turn *t, const struct http *h) {
     }
     unlock();
     return rc;
+}
+
+bool turn_may_block_holder(const struct turn *t) {
+    if (t->timeout_ms > 0 || t->handler) return false;
+    lock();
+    bool held = is_held(NULL, ULLONG_MAX);
+    unlock();
+    return held;
 }

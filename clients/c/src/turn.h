@@ -25,4 +25,10 @@ struct turn {
 void turn_note(struct turn *t, const char *tenant);
 
 // Returns SQLITE_OK if a request may go to the server, or else SQLITE_BUSY or SQLITE_INTERRUPT.
-int turn_await(const struct turn *t, const struct http *h);
+// A BEGIN that would wait out a silent holder goes at once, and so doesn't fail behind a long
+// transaction. Some programs go on with no transaction after a failed one.
+int turn_await(const struct turn *t, const struct http *h, bool begins);
+
+// Says whether the connection has asked for no waiting, while its process has any tenant's turn. If
+// it queued at the server, two such processes could each wait for a holder that the other stops.
+bool turn_may_block_holder(const struct turn *t);

@@ -134,7 +134,7 @@ func TestAConnectionInDoubtGoesNoFurther(t *testing.T) {
 	matches(t, got, `^.*line 1: .*cut short.*\n.*line 4: .*cut short.*\n.*line 5: .*will never commit.*$`)
 	r.want("SELECT group_concat(a) FROM t", "1,3")
 
-	// A cursor, whose lines are each whole, gives no rows either. With stream=1 it gives them, and then the error.
+	// A cursor, whose lines are each whole, gives no rows either.
 	_, err := r.admin.SetLimits(r.Context(), "acme", api.Limits{ResultBytes: 1 << 20})
 	must(t, err)
 	cut := r.through(func(w http.ResponseWriter, _, answer []byte) {
@@ -143,9 +143,6 @@ func TestAConnectionInDoubtGoesNoFurther(t *testing.T) {
 	})
 	const large = "WITH n(i) AS (VALUES (1) UNION SELECT i + 1 FROM n LIMIT 100000) SELECT i FROM n;"
 	matches(t, r.shell(cut, large), `^.*line 1: .*cut short.*$`)
-	got = r.shell(cut+"?stream=1", large)
-	matches(t, got, `(?m)^1\n2$`)
-	matches(t, got, `line 1: .*cut short after 100000 rows`)
 
 	// A write that brings its BEGIN can't have committed.
 	got = r.shell(r.through(on("(5)", endEarly)), "BEGIN;", "INSERT INTO t VALUES (5);", "COMMIT;")
@@ -153,7 +150,7 @@ func TestAConnectionInDoubtGoesNoFurther(t *testing.T) {
 	r.want("SELECT group_concat(a) FROM t", "1,3")
 }
 
-func TestAStreamedResultIsNeverBusyAfterItsFirstRow(t *testing.T) {
+func TestAResultThatAMoveCutsShortGivesEachRowOnce(t *testing.T) {
 	r := newRig(t)
 	_, err := r.admin.SetLimits(r.Context(), "acme", api.Limits{ResultBytes: 1 << 20})
 	must(t, err)
@@ -164,7 +161,6 @@ func TestAStreamedResultIsNeverBusyAfterItsFirstRow(t *testing.T) {
 		}
 	}
 	const large = "WITH n(i) AS (VALUES (1) UNION SELECT i + 1 FROM n LIMIT 100000) SELECT i FROM n;"
-	matches(t, r.shell(r.through(moved)+"?stream=1", large), `line 1: .*moved.*cut short after 100000 rows\) \(10\)`) // SQLITE_IOERR
 	if got := strings.Fields(r.shell(r.through(once(moved)), large)); len(got) != 100000 {
 		t.Errorf("a result that is taken whole has %d words, and ends in %s", len(got), got[len(got)-1])
 	}
@@ -233,6 +229,14 @@ func TestAnImportWhoseCommitIsLost(t *testing.T) {
 		t.Error("the program has exited with 0")
 	}
 	matches(t, string(out), `^Error: STREAM_EXPIRED.*\n$`)
+	r.want("SELECT count(*) FROM customers", "0")
+
+	// In a script's own transaction, the import sends no COMMIT.
+	out, err = r.command("/usr/bin/sqlite3", "-bail", name, "BEGIN", ".import --csv customers.csv customers", "COMMIT").CombinedOutput()
+	if err == nil {
+		t.Error("the program has exited with 0 after its own COMMIT")
+	}
+	matches(t, string(out), `STREAM_EXPIRED`)
 	r.want("SELECT count(*) FROM customers", "0")
 }
 

@@ -132,7 +132,7 @@ func TestEloquent(t *testing.T) {
 	r.setUpEloquent()
 	examples := r.examples("php.md", "php")
 	r.write("migrations/2027_01_01_000002_rebuild.php",
-		"<?php return new class extends Illuminate\\Database\\Migrations\\Migration { public $withinTransaction = false; public function up() {\n"+examples[1]+"} };")
+		"<?php return new class extends Illuminate\\Database\\Migrations\\Migration { public function up() {\n"+examples[1]+"} };")
 	matches(t, output(t, r.command("php", "app.php", "migrate")), `^(.*single-quotes\?\n?){3}$`) // from Doctrine, as the manual says
 	r.wantRebuiltAccounts("CASCADE")
 	r.keepsBooks("php", "app.php")

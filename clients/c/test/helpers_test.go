@@ -1,6 +1,7 @@
 package test
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -32,10 +33,35 @@ func TestWithTenantBearsNestingThreadsForksAndAnyName(t *testing.T) {
 func TestUseTenantGuardsTransactionsMigrationsAndLocalFiles(t *testing.T) {
 	r := newHelpersRig(t)
 	matches(t, output(t, r.command(r.setUpEloquent(), "helpers.php")), `^a transaction can't change its tenant\nkeys 1\n.*no such table: absent.*$`)
-	r.want("SELECT group_concat(name) FROM sqlite_schema WHERE name != 'sqlite_sequence'", "migrations")
+	r.want("SELECT group_concat(name) FROM sqlite_schema WHERE name != 'sqlite_sequence'", "migrations,kinds,things")
+	r.want("SELECT (SELECT count(*) FROM kinds) || ' ' || count(*) FROM things", "0 1") // by a migration with keys off
 	if _, err := os.Stat(filepath.Join(r.dir, "acme")); err == nil {
 		t.Error("the tenant's name has become a file")
 	}
+}
+
+func TestUseTenantReplacesAConnectionThatHasEnded(t *testing.T) {
+	r := newHelpersRig(t)
+	r.shell(nameAt(r.proxy), "CREATE TABLE notes(a);")
+	saboteur := r.gateway(on("(1)", func(w http.ResponseWriter, _, _ []byte) { giveUp(w) }))
+	saboteur.Start()
+	behind := *r
+	behind.proxy = saboteur.URL
+	matches(t, output(t, r.command(behind.setUpEloquent(), "ended.php")), `^.*OUTCOME_UNKNOWN.*\n.*has ended.*\nok$`)
+	r.want("SELECT group_concat(a) FROM notes", "1,3")
+}
+
+func TestRubysProcessesDoNotWaitForEachOthersTenants(t *testing.T) {
+	r := newHelpersRig(t)
+	r.token = r.cluster.AdminToken
+	_, err := r.admin.CreateTenant(t.Context(), "beta")
+	must(t, err)
+	for _, tenant := range []string{"acme", "beta"} {
+		_, err = r.admin.Tenant(tenant).Exec(t.Context(), "CREATE TABLE notes(id INTEGER PRIMARY KEY, memo TEXT)")
+		must(t, err)
+	}
+	output(t, r.command(r.setUpActiveRecord(), "crossed.rb"))
+	r.want("SELECT group_concat(memo) FROM notes", "held")
 }
 
 func TestEngineForLeavesNothingBehindInItsPool(t *testing.T) {

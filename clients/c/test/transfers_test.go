@@ -23,6 +23,7 @@ import (
 var styles = []string{
 	"plain",
 	"nested",    // each entry has a nested transaction, whose error is caught
+	"unread",    // as nested, but with no read, so that a lazy BEGIN is sent inside the first entry's
 	"careless",  // each entry's error is caught
 	"abandoned", // the application rolls it back
 }
@@ -254,12 +255,15 @@ func TestEachFrameworkBearsAFaultAtEachRequest(t *testing.T) {
 		"sqlite3 by savepoint": func(*rig) []string { return []string{"BY_SAVEPOINT=1", "/usr/bin/python3", "with_sqlite3.py"} },
 		"SQLAlchemy":           func(r *rig) []string { return []string{r.setUpSQLAlchemy(), "with_sqlalchemy.py"} },
 		"SQLAlchemy's pool":    func(r *rig) []string { return []string{"POOLED=1", r.setUpSQLAlchemy(), "with_sqlalchemy.py"} },
-		"Django":               func(r *rig) []string { return []string{r.setUpDjango(), "with_django.py"} },
-		"Eloquent":             func(r *rig) []string { return []string{r.setUpEloquent(), "with_eloquent.php"} },
-		"Active Record":        func(r *rig) []string { return []string{r.setUpActiveRecord(), "with_active_record.rb"} },
-		"JDBC":                 func(r *rig) []string { return append(r.setUpJDBC("Transfers.java"), "Transfers", "DEFERRED") },
-		"JDBC with IMMEDIATE":  func(r *rig) []string { return append(r.setUpJDBC("Transfers.java"), "Transfers", "IMMEDIATE") },
-		"the shell":            func(*rig) []string { return []string{"sh", "with_shell.sh"} },
+		"SQLAlchemy's start": func(r *rig) []string {
+			return []string{"POOLED=1", "FRESH=1", r.setUpSQLAlchemy(), "with_sqlalchemy.py"}
+		},
+		"Django":              func(r *rig) []string { return []string{r.setUpDjango(), "with_django.py"} },
+		"Eloquent":            func(r *rig) []string { return []string{r.setUpEloquent(), "with_eloquent.php"} },
+		"Active Record":       func(r *rig) []string { return []string{r.setUpActiveRecord(), "with_active_record.rb"} },
+		"JDBC":                func(r *rig) []string { return append(r.setUpJDBC("Transfers.java"), "Transfers", "DEFERRED") },
+		"JDBC with IMMEDIATE": func(r *rig) []string { return append(r.setUpJDBC("Transfers.java"), "Transfers", "IMMEDIATE") },
+		"the shell":           func(*rig) []string { return []string{"sh", "with_shell.sh"} },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newLendingRig(t)

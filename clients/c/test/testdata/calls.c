@@ -240,6 +240,8 @@ static void check_own_turn(sqlite3 *db) {
     sqlite3 *other = open_as("%s");
     CHECK(run(db, "CREATE TABLE turns(a); BEGIN; INSERT INTO turns VALUES (1)") == SQLITE_OK);
     CHECK(run(other, "INSERT INTO turns VALUES (2)") == SQLITE_BUSY && says(other, "locked"));
+    CHECK(run(other, "PRAGMA optimize") == SQLITE_BUSY);
+    CHECK(run(other, "PRAGMA main.incremental_vacuum(1)") == SQLITE_BUSY);
     CHECK(run(other, "PRAGMA busy_timeout=20; BEGIN IMMEDIATE") == SQLITE_BUSY);
     CHECK(run(other, "BEGIN") == SQLITE_OK && sqlite3_txn_state(other, NULL) == SQLITE_TXN_NONE);
     CHECK(number(other, "SELECT count(*) FROM turns") == 0 && run(other, "COMMIT") == SQLITE_OK);

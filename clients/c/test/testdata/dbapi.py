@@ -4,15 +4,14 @@ import faulthandler
 import os
 import re
 import resource
-import signal
 import sqlite3
 import threading
 import unittest
 from collections.abc import Callable
 
 
-def connect(options: str = "") -> sqlite3.Connection:
-    return sqlite3.connect(os.environ["TENANT"] + options)
+def connect() -> sqlite3.Connection:
+    return sqlite3.connect(os.environ["TENANT"])
 
 
 def fork(work: Callable[[], object]) -> int:
@@ -35,10 +34,6 @@ class Tenant(unittest.TestCase):
 
     def count(self) -> object:
         return connect().execute("SELECT count(*) FROM t").fetchone()[0]
-
-    def stream(self) -> None:
-        self.db = connect("?stream=1")
-        self.addCleanup(self.db.close)
 
     def wait(self, pid: int) -> None:
         self.assertEqual(os.waitpid(pid, 0)[1], 0)
@@ -97,41 +92,33 @@ class Tenant(unittest.TestCase):
         self.wait(child)
         self.assertLess(resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - before, 16 << 10)
 
-    def test_a_result_beyond_the_limit_comes_as_it_is_read(self) -> None:
-        self.stream()
-        os.environ["TMPDIR"] = "absent"
-        self.addCleanup(os.environ.pop, "TMPDIR")
-        endless = "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT i, printf('%.1000c', 'x') FROM n"
-        for begin in "", "BEGIN; SELECT * FROM t":
-            self.db.executescript(begin)
-            rows = self.db.execute(endless)
-            self.assertTrue(all(row == (i, "x" * 1000) for i, row in zip(range(1, 50001), rows, strict=False)))
-            self.wait(fork(lambda rows=rows: self.assertRaisesRegex(sqlite3.OperationalError, "parent", list, rows)))  # type: ignore[misc]
-            rows.close()
-            with self.db:
-                self.db.execute("INSERT INTO t VALUES (?)", [begin])
-        self.assertEqual(self.count(), 2)
-
-    def test_a_child_does_not_keep_a_result_that_its_parent_drops(self) -> None:
-        self.stream()
-        self.db.executescript("BEGIN; SELECT * FROM t")
-        rows = self.db.execute("SELECT zeroblob(1000) FROM generate_series(1, 1000000000)")
-        child = fork(signal.pause)
-        self.addCleanup(os.waitpid, child, 0)
-        self.addCleanup(os.kill, child, signal.SIGKILL)
-        rows.close()
-        with self.db:
-            self.db.execute("INSERT INTO t VALUES (1)")
-        self.assertEqual(self.count(), 1)
-
-    def test_only_a_streamed_result_may_fail_after_its_first_rows(self) -> None:
+    def test_a_large_result_fails_before_its_first_row(self) -> None:
         query = "SELECT zeroblob(1000), abs(iif(value < 40000, 0, -1 << 63)) FROM generate_series(1, 50000)"
         self.assertRaisesRegex(sqlite3.OperationalError, "overflow", self.db.execute, query)
-        self.stream()
-        rows = self.db.execute(query)
-        self.assertEqual(next(rows), (bytes(1000), 0))
-        self.assertRaisesRegex(sqlite3.OperationalError, "overflow", list, rows)
         self.assertEqual(self.db.execute("SELECT 1").fetchall(), [(1,)])
+
+    def test_a_result_that_fills_the_disk_gives_no_row(self) -> None:
+        def read() -> None:
+            resource.setrlimit(resource.RLIMIT_FSIZE, (3_000_000, 3_000_000))
+            self.assertRaisesRegex(
+                sqlite3.OperationalError, "TMPDIR", self.db.execute, "SELECT zeroblob(1000) FROM generate_series(1, 60000)"
+            )
+            self.assertEqual(self.db.execute("SELECT 1").fetchall(), [(1,)])
+
+        self.wait(fork(read))
+
+    def test_a_begin_waits_behind_a_transaction_that_outlasts_its_timeout(self) -> None:
+        other = sqlite3.connect(os.environ["TENANT"], check_same_thread=False)
+        self.addCleanup(other.close)
+        self.db.execute("INSERT INTO t VALUES (1)")
+        waiter = threading.Thread(target=other.executescript, args=["BEGIN IMMEDIATE; INSERT INTO t VALUES (2); COMMIT"])
+        waiter.start()
+        for _ in range(30):  # which is longer than the default of 5 s
+            waiter.join(0.2)
+            self.db.execute("SELECT 1")
+        self.db.commit()
+        waiter.join()
+        self.assertEqual(self.count(), 2)
 
     def test_a_result_may_pass_the_limit_until_its_transaction_writes(self) -> None:
         self.db.executescript("CREATE TEMP TABLE sizes AS SELECT 1000000 AS size FROM generate_series(1, 40); BEGIN")

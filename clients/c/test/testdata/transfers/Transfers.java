@@ -21,9 +21,13 @@ class Transfers {
     }
 
     static String transfer(Connection db, long number, String style) throws SQLException {
-        try (PreparedStatement read = db.prepareStatement("SELECT * FROM accounts WHERE id = ?")) {
-            read.setInt(1, 1);
-            read.executeQuery().close();
+        if (style.equals("unread")) {
+            style = "nested";
+        } else {
+            try (PreparedStatement read = db.prepareStatement("SELECT * FROM accounts WHERE id = ?")) {
+                read.setInt(1, 1);
+                read.executeQuery().close();
+            }
         }
         for (int account = 1; account <= 2; account++) {
             try {

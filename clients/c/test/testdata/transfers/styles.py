@@ -13,10 +13,11 @@ def serve(transaction, nested, read, book, failure):
         number, style = line.split()
         try:
             with transaction():
-                read()
+                if style != "unread":
+                    read()
                 for account, cents in (1, -int(number)), (2, int(number)):
-                    errors = contextlib.suppress(failure) if style in ("nested", "careless") else contextlib.nullcontext()
-                    with errors, nested() if style == "nested" else contextlib.nullcontext():
+                    errors = contextlib.suppress(failure) if style in ("nested", "unread", "careless") else contextlib.nullcontext()
+                    with errors, nested() if style in ("nested", "unread") else contextlib.nullcontext():
                         book(int(number), account, cents)
                 if style == "abandoned":
                     raise AbandonedError

@@ -12,13 +12,13 @@ $stdin.each_line do |line|
   with_tenant("acme") do
     Account.connection.clear_cache! # so that the query is prepared again, and then kept
     Entry.transaction do
-      2.times { Account.find(1).id == 1 or abort("an empty record") }
+      2.times { Account.find(1).id == 1 or abort("an empty record") } unless style == "unread"
       { 1 => -number.to_i, 2 => number.to_i }.each do |account, cents|
         with_tenant("acme") do
-          Entry.transaction(requires_new: style == "nested") { Entry.create!(transfer: number, account_id: account, cents: cents) }
+          Entry.transaction(requires_new: %w[nested unread].include?(style)) { Entry.create!(transfer: number, account_id: account, cents: cents) }
         end
       rescue ActiveRecord::StatementInvalid
-        raise unless %w[nested careless].include?(style)
+        raise unless %w[nested unread careless].include?(style)
       end
       raise Abandoned, "abandoned" if style == "abandoned"
     end

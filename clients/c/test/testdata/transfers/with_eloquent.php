@@ -13,7 +13,7 @@ useTenant($db, 'acme');
 while ([$number, $style] = fscanf(STDIN, '%d %s')) {
     try {
         $db->transaction(function () use ($db, $number, $style) {
-            $db->table('accounts')->find(1);
+            $style == 'unread' ? $style = 'nested' : $db->table('accounts')->find(1);
             foreach ([1 => -$number, 2 => $number] as $account => $cents) {
                 $book = fn () => $db->table('entries')->insert(['transfer' => $number, 'account_id' => $account, 'cents' => $cents]);
                 try {

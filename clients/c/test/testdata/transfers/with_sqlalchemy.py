@@ -11,6 +11,10 @@ db = Session(engine_for("acme")) if os.environ.get("POOLED") else engine_for("ac
 
 @contextlib.contextmanager
 def transaction():  # which begins by itself
+    if os.environ.get("FRESH"):  # so that it is the engine's first connection
+        db.bind.dispose()
+        engine_for.cache_clear()
+        db.bind = engine_for("acme")
     try:
         yield
         db.commit()
