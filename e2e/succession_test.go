@@ -6,6 +6,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 )
 
 func TestATenantThatIsBroughtBackRunsNoRequestAgain(t *testing.T) {
@@ -34,4 +35,31 @@ func TestATenantThatIsBroughtBackRunsNoRequestAgain(t *testing.T) {
 
 	cli.Prints("", "backup restore "+place+" acme --as other")
 	book("other", 1).gives("1")
+}
+
+func TestADeletedTenantsTagRunsNoRequestAgain(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s, cli := startBooks(t)
+	whole, reduced := t.TempDir(), t.TempDir()
+	book := func(tenant string) {
+		s.send(s.AdminToken, "POST /db/"+tenant+"/v2/pipeline", statements(nil, "INSERT INTO lines(cents) VALUES (10)"), api.HeaderKey, "invoice").gives("")
+	}
+	for _, name := range []string{"acme", "bolt"} {
+		s.book(name, "1")
+		book(name)
+		cli.Prints("", "tag create audit --keep 1y --tenant "+name)
+		cli.Prints("Deleted", "tenant delete --yes "+name)
+	}
+	cli.Prints("", "backup run", whole)
+	cli.Prints("Created acme", "backup restore", whole, "acme@audit")
+	book("acme")
+	s.sqlAt(s.AdminToken, "acme", sumOfLines).gives("11")
+
+	cli.Prints("", "retention 1s --group books --yes")
+	s.awaitOnlyTags("bolt", "audit")
+	cli.Prints("", "backup run", reduced)
+	cli.Fails("would apply twice", "backup restore", reduced, "bolt@audit")
+	cli.Fails("would apply twice", "tenant undelete bolt@audit")
+	cli.Prints("Created", "tenant undelete bolt@audit --as copy")
 }

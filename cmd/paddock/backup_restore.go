@@ -157,13 +157,19 @@ tenant, as after an import: it needs new tokens, and its history starts again. U
 			return err
 		}
 		name := cmp.Or(*as, args[0])
+		var legacy func(context.Context) io.ReadCloser
+		if name == args[0] {
+			if legacy, err = tenant.Legacy(); err != nil {
+				return err
+			}
+		}
 		metered, stop := showReading(cmd, "Restoring", tenant, tenant.Size)
 		how := api.Import{Has: has, Hold: has == "" || tenant.Held, MaxBytes: tenant.Size, Limits: tenant.Limits, AllowMissing: true, FromBackup: true}
 		how.Group, how.Branch = cmp.Or(*into, tenant.Group), tenant.Branch && has == ""
 		how.KMS, err = masterOfCopy(cmd.Context(), c, tenant, how.Group)
 		upload := io.Reader(metered)
-		if how.WithKeys = name == args[0] && tenant.Legacy != nil; how.WithKeys {
-			keys := tenant.Legacy()
+		if how.WithKeys = legacy != nil; how.WithKeys {
+			keys := legacy(cmd.Context())
 			defer keys.Close()
 			upload = io.MultiReader(keys, metered)
 		}

@@ -13,6 +13,6 @@ Severity: wrong
 We tried three ideas on paper first. Raising the horizon refuses no key without a stamp, since the worker stamps that as it arrives. Refusing all such keys for a day is an outage. Copying the book's sections keeps the answers, but those name txids that the new tenant hasn't reached, and it can't leave out the commits after an earlier point.
 So the receipts travel as a stream without their txids, and are stored as an ordinary book, which 0.6.0 reads too. Our first build left out the answers, and gave `ANSWER_LOST`. But that is a 504, which tells a client nothing of its commit, and the answers took no more code.
 
-**Cost** An undelete reads the receipts of the last day once. A tenant of which only tags are kept has none left to give.
+**Cost** An undelete reads the receipts of the last day once. A tenant of which only tags are kept has none left to give, which was [the next bug](resend-at-deleted-tenants-tag-applies-twice.md).
 
 **Tests** `TestAnHeirRunsNoRequestAgainThatItsContentHas` and `TestATenantThatIsBroughtBackRunsNoRequestAgain`.

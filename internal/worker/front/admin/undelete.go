@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"slices"
 	"time"
 
@@ -163,8 +162,10 @@ func (t *Tenants) revive(ctx context.Context, old deleted.Tenant, as string, sin
 	opening, cancel := context.WithTimeout(ctx, replayTime)
 	defer cancel()
 	var past *pages.DB
+	var place history.Place
+	source := t.sourceOf(old)
 	if point.Tag != "" {
-		past, _, err = t.sourceOf(old).At(opening, point)
+		past, place, err = source.At(opening, point)
 	} else {
 		past, err = history.At(opening, t.Pages, old.Name, old.Head, point, replay.Forever)
 	}
@@ -179,9 +180,9 @@ func (t *Tenants) revive(ctx context.Context, old deleted.Tenant, as string, sin
 		return lease.Head{}, err
 	}
 	var legacy provision.Legacy
-	if as == old.Name && !old.OnlyTags { // whose receipts have gone with its history
-		legacy = func(ctx context.Context) io.ReadCloser {
-			return replay.Legacy(ctx, t.Pages, old.Name, old.Head, content.TXID())
+	if place.TXID = content.TXID(); as == old.Name {
+		if legacy, err = source.Legacy(place); err != nil {
+			return lease.Head{}, err
 		}
 	}
 	return t.Provisioner.Fork(ctx, as, since, content, settings, legacy, func() error { return t.checkKept(ctx, old) })
