@@ -174,6 +174,7 @@ func TestNoByteOfAnEncryptedTenantReachesADisk(t *testing.T) {
 	}
 	s.cli.Fails("", "migrate add --group books", s.savedMigration("CREATE TRIGGER no BEFORE UPDATE ON t BEGIN SELECT raise(ABORT, old.v); END; UPDATE t SET v = 1"), "--has", "none")
 	s.admin("GET /v1/migrations?group=books", "").has("SQLITE_CONSTRAINT_TRIGGER: the tenant is encrypted")
+	s.admin("POST /v1/migrations/dry-run?group=books", `{"sql": "SELECT 1", "tenants": ["acme"]}`).has(secret)
 	s.cli.Prints("", "tenant sleep acme")
 	for _, text := range []string{secret, digest} {
 		if paths := s.filesWith(text, place, keyPlace); len(paths) > 0 {

@@ -35,6 +35,10 @@ type Plan struct {
 	Drafts    bool // an overlay has been written to, or may be in this pipeline
 	Sketches  bool // this pipeline itself may write to it
 
+	// MeansToWrite says that it has a write, or a BEGIN that announces one. Unlike Writes, Drafts and
+	// Sketches, it doesn't depend on whether the transaction is concurrent, which may differ between attempts.
+	MeansToWrite bool
+
 	FirstRead []byte // inside a transaction
 
 	Setup
@@ -62,6 +66,7 @@ func (p *Plan) Concurrent() bool { return p.Open() && p.concurrent }
 // Add takes the next statement.
 func (p *Plan) Add(s *Statement) {
 	inside := p.state.Inside()
+	p.MeansToWrite = p.MeansToWrite || s.Kind.Writes() || s.Kind == sqltext.BeginWrite
 	switch kind := s.Kind; {
 	case p.Concurrent() && (kind == sqltext.Insert || kind == sqltext.Modify):
 		p.Drafts, p.Sketches = true, true

@@ -21,12 +21,17 @@ type admission struct {
 	// Its part in the tenant's [beginnings].
 	opens   bool
 	keyHash uint64 // or 0
+
+	resumeLoans func() // or nil
 }
 
 var errMustQueue = errors.New("another request has the write turn")
 
 // enter waits until the request may run. If it would have to wait for the write turn, it returns errMustQueue.
 func (a *admission) enter(requests []sqlcall.Request) error {
+	if p := &a.x.plan; p.Sketches && !p.Writes { // a borrower can't know which rowids this will reserve
+		a.resumeLoans = a.x.db.Recall()
+	}
 	for {
 		if err := a.awaitNewTransaction(); err != nil {
 			return err
@@ -244,6 +249,9 @@ func (a *admission) awaitFirstSend(key []byte) error {
 
 // end follows every request, once a stream holds its session, if one does.
 func (a *admission) end() {
+	if a.resumeLoans != nil {
+		a.resumeLoans()
+	}
 	if a.opens || a.keyHash != 0 {
 		a.x.db.streams.endBeginning(a.opens, a.keyHash)
 	}

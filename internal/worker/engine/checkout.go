@@ -173,7 +173,7 @@ func (c *checkout) repeats(s *stream) (_ *exchange, err error) {
 
 // opener returns the key by which a later attempt finds the stream that this one opens. A read ignores its key.
 func (c *checkout) opener() []byte {
-	if x := c.x; x.req.ReadOnly || !x.plan.Writes && !x.plan.Drafts {
+	if x := c.x; x.req.ReadOnly || !x.plan.MeansToWrite && !x.plan.hot {
 		return nil
 	}
 	return c.x.req.Key
@@ -183,7 +183,10 @@ func (c *checkout) opener() []byte {
 // leave that stream behind, with the write turn.
 func (c *checkout) resent() (*exchange, error) {
 	x, streams := c.x, &c.x.db.streams
-	s, err := streams.lock(&x.scope, streams.openedBy(c.opener()))
+	if x.req.ReadOnly {
+		return nil, nil
+	}
+	s, err := streams.lock(&x.scope, streams.openedBy(x.req.Key)) // whatever this attempt's plan, which may not be that one's
 	if s == nil {
 		return nil, err
 	}

@@ -92,7 +92,7 @@ func (d *Database) ListMemory(l *prefetch.List) {
 	}
 }
 
-// SetLimits applies to the requests that arrive from now on.
+// SetLimits applies to the requests that arrive from now on, and to those of held streams that have yet to run.
 func (d *Database) SetLimits(limits Limits) {
 	limits = limits.WithDefaults()
 	limits.MemoryBytes = min(limits.MemoryBytes, cmp.Or(d.engine.cfg.StatementMemory, limits.MemoryBytes))

@@ -104,10 +104,11 @@ type Request struct {
 	tab    tab
 	memory *admit.Claim // nil until it needs one
 
-	limits  *Limits // in place of the database's
-	tape    *tape
-	offered *offered
-	stream  *stream // that keeps offered
+	limits    *Limits // in place of the database's
+	continues bool    // see [Request.Continues]
+	tape      *tape
+	offered   *offered
+	stream    *stream // that keeps offered
 
 	onlyLooks bool // see [Script.OnlyLooks]
 	repairs   bool // see [Database.UpdateStale]

@@ -92,7 +92,7 @@ func (d *Database) Lend(req *Request, recall func(name loan.Name, ended <-chan s
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.resumed != nil || t.lent != nil || s.cancelled.Load() || !t.lender.Lend(loan.Name(s.id), d.engine.now()) {
+	if t.resumed != nil || t.lent != nil || s.cancelled.Load() || d.rowIDs.Reserved() || !t.lender.Lend(loan.Name(s.id), d.engine.now()) {
 		return loan.Loan{}, false
 	}
 	o.now, o.defined, o.awaited = d.engine.cfg.Clock.Now(), t.idPrefix+d.defined.Load(), d.awaited()

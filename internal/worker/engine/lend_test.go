@@ -385,18 +385,82 @@ func TestBothRunsOfARequestGetOnePlan(t *testing.T) {
 	})
 }
 
+// The two may get other indexes. The writer's connection has met the query before, and the borrower's hasn't.
+func TestBothRunsChooseAlikeBetweenATextAndItsForm(t *testing.T) {
+	const schema = `CREATE TABLE invoice(id INTEGER PRIMARY KEY, state, owner);
+		CREATE INDEX by_state ON invoice(state); CREATE INDEX by_owner ON invoice(owner); CREATE VIRTUAL TABLE search USING fts5(body);
+		INSERT INTO invoice(state, owner) SELECT value % 7, value % 11 FROM generate_series(1, 300);
+		INSERT INTO search(rowid, body) SELECT id, 'paid' FROM invoice`
+	const query = `SELECT id FROM invoice WHERE state IN (?, ?, ?) AND owner IN (?, ?, ?, ?)`
+	const search = query + ` AND id IN (SELECT rowid FROM search('paid'))`
+	args := []any{0, 1, 2, 0, 1, 2, 3}
+	for name, c := range map[string]struct {
+		sql    string
+		before object
+	}{
+		"a search that has run":      {search, execute(search, args...)},
+		"a query that was described": {query, object{"type": "describe", "sql": query}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			lending(t, schema, func(t *testing.T, tn *tenant, b *borrower) {
+				tn.stream().send(c.before, c.before)
+				s := tn.stream().script(`BEGIN IMMEDIATE`)
+				equal(t, s.run(c.sql, args...).Error, nil)
+				equal(t, b.count(), 1)
+				s.want(`COMMIT`, "")
+			})
+		})
+	}
+}
+
+func TestBothRunsPlanByStatisticsThatWereEdited(t *testing.T) {
+	const schema = `CREATE TABLE job(id INTEGER PRIMARY KEY, state, due); CREATE INDEX by_state ON job(state); CREATE INDEX by_due ON job(due);
+		INSERT INTO job(state, due) SELECT value % 2, 1000 - value FROM generate_series(1, 1000);
+		ANALYZE; DELETE FROM sqlite_stat4; UPDATE sqlite_stat1 SET stat = '1000 1'; ANALYZE sqlite_schema`
+	const query = `SELECT group_concat(id) FROM (SELECT id FROM job WHERE state = 1 AND due > 990 LIMIT 3)`
+	const edit = `UPDATE sqlite_stat1 SET stat = '1000 1000' WHERE idx = 'by_state'`
+	for _, begin := range []string{`SELECT 1`, `BEGIN IMMEDIATE`, `BEGIN CONCURRENT`} {
+		lending(t, schema, func(t *testing.T, tn *tenant, b *borrower) {
+			tn.stream().want(query, "1,3,5")
+			editor := tn.stream().script(begin).script(edit)
+			if begin != `SELECT 1` {
+				editor.want(`COMMIT`, "")
+			}
+			before := b.count()
+			s := tn.stream().script(`BEGIN IMMEDIATE`)
+			s.want(query, "9,7,5")
+			equal(t, b.count(), before+1)
+			s.want(`COMMIT`, "")
+			b.with(func() { equal(t, b.failures, nil) })
+		})
+	}
+}
+
 func TestALoanBesideConcurrentTransactionsGivesNoRowIDTwice(t *testing.T) {
 	const schema = `CREATE TABLE notes(id INTEGER PRIMARY KEY AUTOINCREMENT, body)`
 	const insert = `INSERT INTO notes(body) VALUES (?) RETURNING id`
-	lending(t, schema, func(t *testing.T, tn *tenant, b *borrower) {
-		s := tn.stream().script(`BEGIN IMMEDIATE`)
-		other := tn.concurrent()
-		other.want(insert, "1", "concurrent")
-		s.want(insert, "1", "borrowed")
-		s.script(`DELETE FROM notes`).want(`COMMIT`, "")
-		equal(t, b.count(), 2)
-		other.wantConflict(`COMMIT`)
-	})
+	for _, order := range []string{"reserve, lend, insert", "lend, reserve, insert", "lend, insert, reserve"} {
+		lending(t, schema, func(t *testing.T, tn *tenant, b *borrower) {
+			s, other := tn.stream(), tn.concurrent()
+			ids := map[string]string{}
+			for step := range strings.SplitSeq(order, ", ") {
+				switch step {
+				case "lend":
+					s.script(`BEGIN IMMEDIATE`)
+				case "reserve":
+					ids[step] = fmt.Sprint(len(ids) + 1)
+					other.want(insert, ids[step], "concurrent")
+				case "insert":
+					ids[step] = fmt.Sprint(len(ids) + 1)
+					s.want(insert, ids[step], "ordinary")
+				}
+			}
+			s.script(`DELETE FROM notes`).want(`COMMIT`, "")
+			other.want(`COMMIT`, "")
+			tn.stream().want(`SELECT id FROM notes`, ids["reserve"])
+			lent(t, tn, b).want(`COMMIT`, "") // as before
+		})
+	}
 }
 
 // SQLite by itself takes each of these from its connection's past.

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 // declaring runs a statement as a client that retries, on a tenant that allows it concurrent transactions or forbids them.
@@ -77,5 +78,31 @@ func TestAWriteAfterABeginThatAScriptMaySkipIsNeverConcurrent(t *testing.T) {
 		_, _, err := tn.Serve(t.Context(), req, nil)
 		must(t, err)
 		tn.stream().want(count, "1")
+	})
+}
+
+// The write that waits behind the first attempt makes the tenant contended, and so would make the second one concurrent.
+func TestAResentBeginOfAClientThatRetriesGetsItsFirstAnswer(t *testing.T) {
+	onFakeTime(t, func(t *testing.T, tn *tenant) {
+		s := tn.stream()
+		text := append([]byte(`{"retries":true,`), s.body(execute(`BEGIN IMMEDIATE`))[1:]...)
+		send := func() string {
+			req := tn.request("begin", text)
+			req.MayBeConcurrent = true
+			answer, _, err := tn.Serve(t.Context(), req, nil)
+			must(t, err)
+			return string(answer)
+		}
+		first, start := send(), time.Now()
+		var queued sync.WaitGroup
+		queued.Go(func() { tn.stream().script(increment) })
+		synctest.Wait()
+		equal(t, send(), first)
+		_, err := s.take([]byte(first))
+		must(t, err)
+		s.declaring(increment, true).declaring(`COMMIT`, true)
+		queued.Wait()
+		equal(t, time.Since(start) < time.Second, true)
+		tn.stream().want(count, "2")
 	})
 }

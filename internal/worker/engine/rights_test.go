@@ -17,6 +17,13 @@ const booksSchema = `
 		UPDATE accounts SET balance = balance + new.amount WHERE id = new.account;
 		INSERT INTO trail VALUES (new.id, 'posted');
 	END;
+	CREATE VIEW soundness AS SELECT * FROM pragma_quick_check;
+	CREATE TABLE checked(id INTEGER PRIMARY KEY);
+	CREATE TRIGGER sound AFTER INSERT ON checked BEGIN
+		SELECT RAISE(ABORT, 'broken') FROM pragma_foreign_key_check('entries');
+		SELECT RAISE(ABORT, 'damaged') FROM pragma_quick_check WHERE quick_check <> 'ok';
+		INSERT INTO trail VALUES (-new.id, 'checked');
+	END;
 	CREATE TABLE payroll(name TEXT, salary);
 	CREATE INDEX by_salary ON payroll(salary);
 	CREATE TABLE notes(name TEXT, salary);
@@ -77,6 +84,12 @@ func TestAStatementNeedsJustItsRights(t *testing.T) {
 		`PRAGMA integrity_check`:                                                                        `*:read`,
 		`PRAGMA foreign_key_check`:                                                                      `*:read`,
 		`SELECT * FROM pragma_quick_check`:                                                              `*:read`,
+		`SELECT 'ok' IN PRAGMA_quick_check`:                                                             `*:read`,
+		`SELECT count(*) FROM temp.pragma_foreign_key_check('entries')`:                                 `*:read`,
+		`SELECT * FROM soundness`:                                                                       `*:read`,
+		`INSERT INTO notes SELECT 1, * FROM pragma_integrity_check`:                                     `notes:insert *:read`,
+		`INSERT INTO checked VALUES (1)`:                                                                `checked:insert`,
+		`REPLACE INTO checked VALUES (1) RETURNING id`:                                                  `checked:insert checked:read checked:delete`,
 		`INSERT INTO notes SELECT * FROM payroll`:                                                       `notes:insert payroll:read`,
 		`INSERT INTO entries(account, amount) VALUES (1, 7)`:                                            `entries:insert`,
 		`INSERT INTO entries(amount) VALUES (7) RETURNING id`:                                           `entries:insert entries:read`,

@@ -191,6 +191,9 @@ func (p *pipeline) proceed(dst []byte) (reply, error) {
 			return first, err
 		}
 	}
+	if p.req.continues = p.exec.stream != nil; p.req.continues {
+		p.renewLimits()
+	}
 	p.req.Log.Begin()
 	out, err := p.perform(dst)
 	if err != nil {
@@ -200,6 +203,17 @@ func (p *pipeline) proceed(dst []byte) (reply, error) {
 	p.exec.detach()
 	p.checkout.remember(out.body[len(dst):], cmp.Or(out.Shown(), p.exec.pagesAt))
 	return out, nil
+}
+
+// Continues says whether the running request has a session that the writer held. An error of its [Log] would end that,
+// so it can't be tried again under other limits. It runs under those that were in force when its wait ended.
+func (req *Request) Continues() bool { return req.continues }
+
+func (p *pipeline) renewLimits() {
+	if now := cmp.Or(p.req.limits, p.db.limits.Load()); *now != *p.limits {
+		p.limits = now
+		p.req.tape.spoil() // its footing has the old ones
+	}
 }
 
 // perform runs the request, and appends its record if it needs one.

@@ -75,6 +75,10 @@ func (x *executor) statement(step *sqlcall.Step, rows sqlite.Rows) (effect sqlca
 		if err == nil && (kind == sqltext.Define || x.conn.TookSchemaRow()) {
 			x.definitions.add(step.SQL.Text)
 		}
+		if x.conn != nil && x.conn.EditedStatistics() {
+			x.defines = true
+			x.req.tape.spoil() // from here on, a plan depends on which statistics its connection has read
+		}
 		x.req.tab.rowsWritten += effect.Affected
 		if errors.Is(err, pages.ErrTooLarge) {
 			err = sqlite.Imposed("TRANSACTION_TOO_LARGE", err.Error())

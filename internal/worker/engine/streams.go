@@ -116,10 +116,13 @@ func (t *streamTable) lock(c *scope, id uint64) (*stream, error) {
 
 // openedBy returns the id of the stream that a request with this key opened, or 0.
 func (t *streamTable) openedBy(key []byte) uint64 {
+	if len(key) == 0 {
+		return 0
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for id, s := range t.held {
-		if len(key) > 0 && bytes.Equal(s.opener, key) {
+		if bytes.Equal(s.opener, key) {
 			return id
 		}
 	}

@@ -54,7 +54,7 @@ func (a *attempt) recheck() error {
 	if now == a.settings {
 		return a.checkSource()
 	}
-	if a.Op.SQL() && now.Limits != a.settings.Limits {
+	if a.Op.SQL() && now.Limits != a.settings.Limits && !a.sql.Continues() {
 		return errLimitsChanged // it will be sent again
 	}
 	return a.authorize()

@@ -263,11 +263,7 @@ func (t *tenant) takeNext(ctx context.Context, d *data, working chan<- struct{},
 		if err := t.serveMeanwhile(ctx, queryOf(s), at); err != nil {
 			return err
 		}
-		exec := s.ExecLeniently
-		if plan.Steps[at.Level].Strict {
-			exec = s.Exec
-		}
-		if err := plan.Advance(queryOf(s), exec, at); err != nil || s.Changed() {
+		if err := advance(s, plan, at); err != nil || s.Changed() {
 			return err
 		}
 		return t.noteProgress(d, plan.Took(at)(t.tenure.Last()+1)) // it was listed already, and changed no page
@@ -311,6 +307,15 @@ func (t *tenant) takeNext(ctx context.Context, d *data, working chan<- struct{},
 		})
 	}
 	return done, nil
+}
+
+// advance runs a tenant's next step.
+func advance(s *engine.Script, plan *migrate.Plan, at migrate.Progress) error {
+	exec := s.ExecLeniently
+	if plan.Steps[at.Level].Strict {
+		exec = s.Exec
+	}
+	return plan.Advance(queryOf(s), exec, at)
 }
 
 // noteCaughtUp needs the write turn, so that a restore can't come between the look and the note.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"paddock/api"
@@ -126,12 +127,17 @@ func (a *attempt) dryRun(ctx context.Context, sql string, then []string) (result
 		return result, err
 	}
 	result = a.t.migrationResult()
-	if result.Migration != "" {
+	hidden := strings.HasSuffix(result.Error, hiddenFailure)
+	if result.Migration != "" && !hidden {
 		return result, nil
 	}
 	err = a.d.sql.Try(stall, func(s *engine.Script) error {
 		stall.waiting(false)
 		a.Begin()
+		if hidden {
+			result.Error = "its error isn't stored, and it didn't fail when it was tried again"
+			return a.t.tryFailedStep(s)
+		}
 		start := time.Now()
 		err := migrate.RunMindful(queryOf(s), s.Exec, sql)
 		for i := 0; i < len(then) && err == nil; i++ {
@@ -147,6 +153,15 @@ func (a *attempt) dryRun(ctx context.Context, sql string, then []string) (result
 		result.Error, err = failure.Message, nil
 	}
 	return result, err
+}
+
+// tryFailedStep runs the step at which the tenant is stuck, if it still is. It needs the write turn.
+func (t *tenant) tryFailedStep(s *engine.Script) error {
+	plan, at := t.currentPlan(), t.settings.Load().Migration
+	if !plan.Failed(at) {
+		return errOldPlan // the order will be sent again
+	}
+	return advance(s, plan, at)
 }
 
 // checkRan refuses unless the commit after past added a migration to the tenant's list, and no other.

@@ -54,3 +54,39 @@ func TestSettingsHoldForRequestsThatWereAlreadyWaiting(t *testing.T) {
 		})
 	}
 }
+
+func TestAChangeOfLimitsJudgesACommitThatWaits(t *testing.T) {
+	for _, c := range []struct{ limits, sqlError, rows string }{
+		{`{"database_bytes":20000000000}`, "", "1"},
+		{`{"database_bytes":1000000}`, "", "1"},
+		{`{"database_bytes":50000}`, "database_bytes", "0"},
+	} {
+		t.Run(c.limits, func(t *testing.T) {
+			f := newFleet(t, 1, Config{})
+			f.create("a")
+			w := f.workers[0]
+			open := func(sql ...string) string {
+				return parse(must(w.Serve(t.Context(), request("a", call.PipelineV2, pipeline("", false, sql...))))).Baton
+			}
+			mine := open("BEGIN CONCURRENT", "INSERT INTO t VALUES (zeroblob(100000))")
+			holder := open("BEGIN IMMEDIATE")
+
+			answered := make(chan string)
+			go func() {
+				answer, err := f.send(request("a", call.PipelineV2, pipeline(mine, true, "COMMIT")))
+				if err != nil {
+					t.Error(err)
+				}
+				answered <- string(answer.Body)
+			}()
+			f.eventually("the COMMIT waits", must(w.lookup("a").open(t.Context())).sql.Contended)
+			must(f.send(keyed(request("a", call.SetLimits, c.limits), "change")))
+			must(w.Serve(t.Context(), request("a", call.PipelineV2, pipeline(holder, true, "ROLLBACK"))))
+
+			if got := <-answered; strings.Contains(got, `"error"`) != (c.sqlError != "") || !strings.Contains(got, c.sqlError) {
+				t.Errorf("the COMMIT got %s", got)
+			}
+			f.expect("a", "SELECT count(*) FROM t", c.rows)
+		})
+	}
+}

@@ -37,7 +37,7 @@ type Chance struct {
 type Draw struct {
 	At   time.Time
 	Seed [32]byte
-	// PlainRowIDs keeps SQLite's own, which the other run has had. A concurrent transaction that has reserved one meets a conflict.
+	// PlainRowIDs keeps SQLite's own, which the other run has had. None is reserved while a loan stands.
 	PlainRowIDs bool
 
 	stream *mathrand.ChaCha8

@@ -124,6 +124,13 @@ func (n *RowIDs) Shared() bool {
 	return n.users > 0
 }
 
+// Reserved says whether a new row might have to skip a rowid.
+func (n *RowIDs) Reserved() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return len(n.reserved) > 0
+}
+
 // Leave frees the reserved rowids once nobody could use them, so a lone transaction leaves no gap.
 func (n *RowIDs) Leave() {
 	n.mu.Lock()

@@ -81,6 +81,7 @@ func (c *Conn) execute(step *sqlcall.Step, rows Rows) (sqlcall.Effect, error) {
 		return sqlcall.Effect{}, c.abort(err)
 	}
 	c.guard.ownsFixes, c.guard.tookRow = c.guard.ownsFixes && c.InTransaction(), false
+	c.guard.editedStatistics = false
 	s, args, err := c.statement(step)
 	if err != nil {
 		return sqlcall.Effect{}, c.runDumped(step.SQL.Text, rows, c.explainMismatch(err))
@@ -116,6 +117,7 @@ func (c *Conn) execute(step *sqlcall.Step, rows Rows) (sqlcall.Effect, error) {
 	if s.kind == sqltext.Define {
 		c.schema = Schema{}
 	}
+	c.guard.editedStatistics = s.editsStatistics
 	c.main.adds = s.adds || c.main.adds && c.Writing()
 	if s.checks && c.extended {
 		if err := c.refreshVirtualTables(); err != nil {

@@ -10,17 +10,17 @@ import (
 
 // statement returns what to run for a step, with an argument for each parameter, and makes it the running
 // statement. If it can, it takes the step's [sqltext.Form], which far more requests have in common than its text.
-// The caller calls finish.
+// The two may get different plans, so the choice must not depend on what the connection has run before. The caller calls finish.
 func (c *Conn) statement(step *sqlcall.Step) (_ *stmt, filled []sqlcall.Arg, _ error) {
 	sql := step.SQL.Text
-	if s := c.cached(sql); s != nil {
+	if s := c.cached(sql); s != nil && s.asWritten {
 		c.guard.running = s
 		return s, nil, nil
 	}
 	if kind := sqltext.Classify(sql); (kind == sqltext.Query || kind == sqltext.Insert || kind == sqltext.Modify) && c.mayShare(sql) &&
 		len(step.NamedArgs) == 0 && c.form.Take(sql, c.indexed()) && c.form.Args == len(step.Args) && c.formPays(sql, kind) {
 		s, err := c.prepare(c.form.Text)
-		if err == nil && !s.namesComment && s.limited == nil && len(s.params) == len(c.form.Slots) {
+		if err == nil && !s.namesComment && s.limited == nil && len(s.params) == len(c.form.Slots) && (s.Shared() || !c.formMustBeShared(kind)) {
 			return s, c.fillSlots(step.Args), nil
 		}
 		if c.broken || c.cause != nil {
@@ -29,16 +29,24 @@ func (c *Conn) statement(step *sqlcall.Step) (_ *stmt, filled []sqlcall.Arg, _ e
 		c.finish()
 	}
 	s, err := c.prepare(sql)
+	if err == nil && len(step.Args) == len(s.params) { // or else other arguments might have got the form
+		s.asWritten = true
+	}
 	return s, nil, err
 }
 
-// formPays says whether the form is cheaper to run than sql. That of a query on a virtual table isn't shared, and
-// SQLite would prepare it again for each run if a literal such as its LIMIT were taken out.
+// formPays says whether the form is worth preparing. It only saves the work of finding out again that one can't be shared.
 func (c *Conn) formPays(sql []byte, kind sqltext.Kind) bool {
 	if bytes.Equal(c.form.Text, sql) {
 		return false
 	}
-	return !c.schema.virtual || kind != sqltext.Query || len(c.form.Slots) == c.form.Args || !c.stmts.private.has(c.form.Text, c.ownerOf(c.form.Text))
+	return !c.formMustBeShared(kind) || !c.stmts.private.has(c.form.Text, c.ownerOf(c.form.Text))
+}
+
+// formMustBeShared says whether the form is otherwise dearer to run than its text. That of a query on a virtual table isn't
+// shared, and SQLite would prepare it again for each run if a literal such as its LIMIT were taken out.
+func (c *Conn) formMustBeShared(kind sqltext.Kind) bool {
+	return c.schema.virtual && kind == sqltext.Query && len(c.form.Slots) != c.form.Args
 }
 
 // fillSlots returns the form's arguments. The result isn't nil.

@@ -86,7 +86,7 @@ func useOf(action core.Action, name, arg string) (_ use, needs bool) {
 func (h *host) Use(action core.Action, name, arg string) bool {
 	s := h.guard.running
 	switch {
-	case s == nil || h.guard.trusted:
+	case s == nil || h.guard.trusted || h.guard.refreshing:
 		return true
 	case s.kind == sqltext.Define: // which needs every right, and may name thousands of tables
 		return h.on.Rights == rights.Full || (*Conn)(h).fail(ErrNoSchemaRight) == nil

@@ -10,16 +10,18 @@ import (
 
 // A guard is what the authorizer knows, and what it has seen.
 type guard struct {
-	trusted  bool      // our own SQL is running
-	running  *stmt     // the tenant's statement that is being prepared or run
-	selected Selection // of the last one that ran
+	trusted    bool      // our own SQL is running
+	refreshing bool      // see [Conn.refreshVirtualTables], whose queries are in the sandbox, but need no right
+	running    *stmt     // the tenant's statement that is being prepared or run
+	selected   Selection // of the last one that ran
 
-	marked    bool // it has done something that isn't on the list in sharing.go
-	usedTemp  bool // something was created in the temporary database
-	hasTemp   bool // the temporary database isn't empty, or wasn't at some time in the open transaction
-	tuned     bool // FTS5 has taken a setting, which it keeps even after a rollback
-	tookRow   bool // see [Conn.TookSchemaRow]
-	ownsFixes bool // the open transaction may change [FixTables], as when it has made every table
+	marked           bool // it has done something that isn't on the list in sharing.go
+	usedTemp         bool // something was created in the temporary database
+	hasTemp          bool // the temporary database isn't empty, or wasn't at some time in the open transaction
+	tuned            bool // FTS5 has taken a setting, which it keeps even after a rollback
+	tookRow          bool // see [Conn.TookSchemaRow]
+	editedStatistics bool // see [Conn.EditedStatistics]
+	ownsFixes        bool // the open transaction may change [FixTables], as when it has made every table
 
 	declared alter.NameSet   // a dump's virtual tables, which sqlite_schema may have though SQLite doesn't see them yet
 	dumped   map[string]bool // see [Conn.JudgeLater]
@@ -44,6 +46,7 @@ func (h *host) Authorize(action core.Action, name, arg, database string) core.Ve
 	if !c.authorizeFixes(s, action, name, arg, database) {
 		return core.Deny
 	}
+	s.editsStatistics = s.editsStatistics || editsStatistics(action, name)
 	switch action {
 	case core.Attach:
 		if !s.vacuums || name != "" { // plain VACUUM attaches a scratch file

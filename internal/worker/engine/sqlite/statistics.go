@@ -1,6 +1,7 @@
 package sqlite
 
 import (
+	"strings"
 	"sync/atomic"
 
 	"paddock/internal/worker/engine/sqlite/core"
@@ -24,6 +25,14 @@ type statisticsRoom struct {
 	rows  []record
 	found core.Statistics
 }
+
+func editsStatistics(action core.Action, table string) bool {
+	return (action == core.Insert || action == core.Update || action == core.Delete) && strings.HasPrefix(core.Fold(table), "sqlite_stat")
+}
+
+// EditedStatistics says whether the last statement may have written to their tables. Connections go on planning by the
+// old ones until they get another [Schema].
+func (c *Conn) EditedStatistics() bool { return c.guard.editedStatistics }
 
 // Statistics reads a table's from the attached database. If that fails, so does the statement.
 func (h *host) Statistics(table string) core.Statistics {

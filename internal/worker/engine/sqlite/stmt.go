@@ -17,6 +17,7 @@ type stmt struct {
 	facts
 
 	cached     bool
+	asWritten  bool  // [Conn.statement] has chosen it over its text's form
 	bytes      int64 // that preparing it added to SQLite's heap
 	lastUse    uint64
 	text       *text      // nil if it is another's other plan
@@ -27,28 +28,29 @@ type stmt struct {
 
 // facts are the same for all the plans of a statement.
 type facts struct {
-	kind         sqltext.Kind
-	params       []string         // their names, where they have any
-	byName       map[string][]int // made when first needed
-	anonymous    bool             // it has a bare ?, so a parameter with no name may be more than a gap before a ?3
-	width        int
-	columns      sqlcall.Columns
-	prepares     int    // how often SQLite had prepared it again when columns was encoded
-	pragma       pragma // what the authorizer kept from SQLite
-	ownPragma    string // that its text names; virtual tables run others
-	ownArgument  bool   // the authorizer can't tell an empty argument from none
-	adds         bool   // it writes, and is no DELETE or DROP
-	vacuums      bool
-	lacksIndex   bool // it was planned without one that is in doubt
-	fixes        fixUse
-	uses         []use
-	rereads      bool // it compiles the schema's SQL as if that were its own
-	selects      Selection
-	checks       bool             // the database's integrity, perhaps through a view or a trigger
-	virtualTable string           // that it creates
-	limited      *sqltext.Limited // what it was, if it has been rewritten for its table as that is now
-	named        []sqlcall.Column // its columns as they were called before that
-	namesComment bool             // a column's name has a [sqltext.CommentMark]
+	kind            sqltext.Kind
+	params          []string         // their names, where they have any
+	byName          map[string][]int // made when first needed
+	anonymous       bool             // it has a bare ?, so a parameter with no name may be more than a gap before a ?3
+	width           int
+	columns         sqlcall.Columns
+	prepares        int    // how often SQLite had prepared it again when columns was encoded
+	pragma          pragma // what the authorizer kept from SQLite
+	ownPragma       string // that its text names; virtual tables run others
+	ownArgument     bool   // the authorizer can't tell an empty argument from none
+	adds            bool   // it writes, and is no DELETE or DROP
+	vacuums         bool
+	lacksIndex      bool // it was planned without one that is in doubt
+	fixes           fixUse
+	uses            []use
+	editsStatistics bool // perhaps through a trigger
+	rereads         bool // it compiles the schema's SQL as if that were its own
+	selects         Selection
+	checks          bool             // the database's integrity, perhaps through a view or a trigger
+	virtualTable    string           // that it creates
+	limited         *sqltext.Limited // what it was, if it has been rewritten for its table as that is now
+	named           []sqlcall.Column // its columns as they were called before that
+	namesComment    bool             // a column's name has a [sqltext.CommentMark]
 }
 
 func (s *stmt) changesRows() bool { return s.kind == sqltext.Insert || s.kind == sqltext.Modify }

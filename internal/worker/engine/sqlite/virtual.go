@@ -45,6 +45,8 @@ func (c *Conn) refreshVirtualTables() error {
 	if err != nil {
 		return err
 	}
+	c.guard.refreshing = true
+	defer func() { c.guard.refreshing = false }()
 	for _, sql := range queries {
 		// What is wrong with a table is for the check to say.
 		if query, _, err := c.prepareKillable(sql.Bytes); err == nil {

@@ -18,9 +18,8 @@ func (m *machine) askUse(parse int32, action Action, table int32) {
 }
 
 // isSenders says whether an action is one that the statement's text has asked for.
-func (m *machine) isSenders(action Action) bool {
-	return action == Pragma || m.nested == 0 && m.inSchemas == 0
-}
+// The PRAGMA that a table-valued function prepares as it runs is not: its ReadFunction was judged where it was named.
+func (m *machine) isSenders() bool { return m.nested == 0 && m.inSchemas == 0 }
 
 // reads hears of a table that a SELECT names, or that has a column in an expression. It may be 0.
 func (m *machine) reads(parse, table int32) {
