@@ -73,6 +73,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [The transport](transport.md) | Frames of our own over TLS, in batches |
 | [Tokens](tokens.md) | Signed and checked by any worker, revoked by an epoch; named ones have scopes |
 | [Revocations that outlast storage](endings.md) | Every node keeps them on its own disk, and tells the others |
+| [Ending tokens by time](cutoffs.md) | A provider's tokens end by the cluster's time, in one place, and stay ended through restores |
 | [Refusals](refusals.md) | Inside a transaction every refusal comes in a 200, by a mark on the baton |
 | [A typed call](typed-calls.md) | A header that each process reads once, and types that know no encoding. Nothing changes on the wire |
 | [Clients that are refused by default](refused-clients.md) | One table knows them by their decoded requests, and an operator can lift each refusal |
@@ -86,6 +87,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [What open tenants wait for in a storm](storms.md) | They wait for cores, so sleeps go in small batches. A proxy that lags keeps its shared connections |
 | [Cheaper wakes](wakes.md) | Fewer calls to the stores, shared fsyncs, sleeps in batches, and no new connection where none is needed |
 | [A drop-in SQLite library](sqlite-library.md) | It holds a renamed SQLite, whose empty database keeps each tenant's handle. What it can't do fails by name |
+| [How the SQLite library fails](library-failures.md) | Where SQLite would, and a lost transaction stays lost until its outermost end |
 | [Django's functions on the server](django.md) | Written in Go and compared with Django, with time zones in the program. A pattern that begins with flags is Python's |
 
 ## SQL
@@ -141,15 +143,18 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [History](history.md) | Checkpoints link back at powers of two |
 | [One record, and one replay](one-replay.md) | The writer, feeds, backups and the janitor share them. A periodic backup stays a pass |
 | [Stores](stores.md) | Groups of three, with the lease number as the ballot |
+| [Listings while slots move](listings-during-moves.md) | A listing proves that each slot was its group's, as a point read does |
 | [A store's files](store-files.md) | Appended to packs |
 | [A store that restarts](store-restarts.md) | It takes what it missed from its peers' numbered logs, and checks its files in the background |
 | [Slots that can go back](store-weights.md) | The map lists each change of a weight, and stores agree only within one stay of a slot |
 | [Uploads](uploads.md) | Bounded by how promptly they end |
 | [S3](s3.md) | One object for each head, changed by compare-and-swap |
+| [Checksums of heads](checksums-of-heads.md) | A head that fails its checksum is unreadable, and never absent |
 | [Writes to S3](s3-writes.md) | One write opens a cold tenant |
 | [Large tenants](large-tenants.md) | Warm standbys, and rehearsals that fetch pages outside the turn |
 | [Erasure](erasure.md) | Freed bytes are zeroed in every layer |
 | [A key for each tenant](encryption.md) | Envelopes keep an outline in the clear, so only readers of pages need a key, and a shred destroys one head |
+| [When a master key is free](earlier-master-keys.md) | Only after one complete count, by the key that really wrapped each record |
 | [Released data](released-data.md) | Each release's stored data is kept as a test |
 
 ## Operating
@@ -157,6 +162,9 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | Entry | Outcome |
 |---|---|
 | [Tags and legal holds](tags.md) | A group's tag is a time in the cluster record, which each tenant later seals as an image built on its last tag's |
+| [What a tag's name means](tag-names.md) | One function resolves it everywhere, or refuses it and gives unique names |
+| [Who may destroy](who-may-destroy.md) | Every erasure needs one kind of proof, and nothing expires after storage has gone back |
+| [Orders](orders.md) | They are stored at once, and succeed only when every worker has them |
 | [Deleted tenants](undelete.md) | Their files stay in place for the retention, and come back under a new id |
 | [Lists of leases](lease-lists.md) | Each worker lists a name in the bucket before it writes its head, which tells the status what is open and a backup what has changed |
 | [Shared chores](shared-chores.md) | One worker finds the janitor's work, and all do it. Why an idle one still notes its log |
