@@ -28,7 +28,7 @@ var sections = []struct {
 	{statusOpen, []string{"leak"}, "Open bugs of access"},
 	{statusOpen, []string{"outage"}, "Open bugs that stop or stall service"},
 	{statusOpen, []string{"refusal", "minor"}, "Other open bugs"},
-	{statusLimit, severities, "Limits\n\nNo server could prevent these, and most can lose data or give wrong answers. " +
+	{statusLimit, severities, "Limits\n\nEach entry says why Paddock doesn't prevent it, and most can lose data or give wrong answers. " +
 		"[The guarantees](guarantees.md#when-data-can-be-lost) state them too."},
 	{statusDamage, severities, "Damage from earlier releases\n\nThis release no longer does these, but your data may have them."},
 	{statusClient, severities, "Faults of clients that Paddock refuses\n\nYou can meet these only after `paddock clients allow`."},
@@ -39,7 +39,7 @@ func TestTheIndexOfKnownIssuesIsCurrent(t *testing.T) {
 	checkGenerated(t, "../docs/known-issues.md", knownIssues(entries))
 
 	part := regexp.MustCompile(`(?s)(<!-- known issues -->\n).*?(<!-- end -->)`)
-	checkGenerated(t, "../README.md", part.ReplaceAllString(read(t, "../README.md"), "${1}"+summary(entries)+"${2}"))
+	checkGenerated(t, "../README.md", part.ReplaceAllString(read(t, "../README.md"), "${1}"+summary(entries, waysToLoseData(t))+"${2}"))
 }
 
 func choose(entries []entry, status string, severities ...string) []entry {
@@ -65,16 +65,25 @@ func knownIssues(entries []entry) string {
 	return strings.ReplaceAll(string(page), "](../../docs/", "](")
 }
 
+// waysToLoseData counts the cases in the guarantees' table, which include the limits.
+func waysToLoseData(t *testing.T) int {
+	_, section, _ := strings.Cut(read(t, "../docs/guarantees.md"), "## When data can be lost")
+	section, _, _ = strings.Cut(section, "\n## ")
+	return strings.Count(section, "\n| ") - 1 // the head
+}
+
 // summary counts the known issues, and names each open bug that loses data.
-func summary(entries []entry) string {
+func summary(entries []entry, ways int) string {
 	open := func(severities ...string) int { return len(choose(entries, statusOpen, severities...)) }
 	all := func(status string) int { return len(choose(entries, status, severities...)) }
-	text := fmt.Appendf(nil, "| Open bugs that lose data | Give wrong answers | Concern access | Stop or stall service | Others |\n"+
-		"|---|---|---|---|---|\n| %d | %d | %d | %d | %d |\n\n", open("loss"), open("wrong"), open("leak"), open("outage"), open("refusal", "minor"))
+	text := fmt.Appendf(nil, "| What is known | Cases |\n|---|---|\n"+
+		"| Open bugs that lose data | %d |\n| Open bugs that give wrong answers | %d |\n"+
+		"| [Other ways to lose data or get a wrong answer](docs/guarantees.md#when-data-can-be-lost), such as two lost disks or a resend with no key | %d |\n"+
+		"| Kinds of damage from earlier releases that no upgrade mends | %d |\n| Faults of clients that Paddock refuses by default | %d |\n"+
+		"| Open bugs of access | %d |\n| Open bugs that stop or stall service | %d |\n| Other open bugs | %d |\n\n",
+		open("loss"), open("wrong"), ways, all(statusDamage), all(statusClient), open("leak"), open("outage"), open("refusal", "minor"))
 	for _, e := range choose(entries, statusOpen, "loss") {
 		text = fmt.Appendf(text, "Data can be lost: [%s](journal/bugs/%s.md).\n\n", e.symptom, e.name)
 	}
-	return string(fmt.Appendf(text, "[The known issues](docs/known-issues.md) list those. They also list other cases, most of which can lose data or give a wrong answer: "+
-		"%d limits that no server could avoid, %d kinds of damage from earlier releases, and %d faults of clients that Paddock refuses by default.\n",
-		all(statusLimit), all(statusDamage), all(statusClient)))
+	return string(text) + "[The known issues](docs/known-issues.md) describe the bugs, and [the advisories](docs/advisories.md) find what earlier releases may have damaged.\n"
 }

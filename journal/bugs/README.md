@@ -8,19 +8,19 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, not fixed |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 36 | 46 | 0 | 19 | 29 | 9 | 5 |
-| [transactions](#transactions) | 20 | 31 | 0 | 8 | 18 | 1 | 2 |
-| [migrations](#migrations) | 74 | 23 | 0 | 19 | 10 | 8 | 1 |
-| [imports](#imports) | 8 | 16 | 0 | 1 | 7 | 1 | 0 |
-| [tenants](#tenants) | 16 | 20 | 15 | 0 | 6 | 7 | 1 |
-| [backups](#backups) | 48 | 34 | 4 | 23 | 14 | 10 | 0 |
-| [replication](#replication) | 17 | 3 | 1 | 21 | 3 | 6 | 2 |
-| [storage](#storage) | 26 | 6 | 9 | 40 | 5 | 12 | 3 |
+| [sql](#sql) | 36 | 48 | 0 | 19 | 29 | 9 | 5 |
+| [transactions](#transactions) | 20 | 33 | 0 | 9 | 24 | 1 | 3 |
+| [migrations](#migrations) | 80 | 23 | 0 | 19 | 11 | 8 | 1 |
+| [imports](#imports) | 9 | 19 | 0 | 1 | 7 | 1 | 0 |
+| [tenants](#tenants) | 19 | 28 | 15 | 0 | 9 | 7 | 1 |
+| [backups](#backups) | 60 | 38 | 7 | 23 | 14 | 10 | 0 |
+| [replication](#replication) | 17 | 3 | 1 | 21 | 3 | 7 | 3 |
+| [storage](#storage) | 27 | 7 | 10 | 45 | 6 | 12 | 3 |
 | [cluster](#cluster) | 6 | 4 | 0 | 33 | 1 | 4 | 2 |
-| [access](#access) | 1 | 3 | 38 | 6 | 4 | 7 | 1 |
-| [overload](#overload) | 0 | 0 | 0 | 34 | 11 | 7 | 2 |
-| [clients](#clients) | 46 | 32 | 2 | 27 | 35 | 16 | 24 |
-| [operations](#operations) | 5 | 26 | 0 | 11 | 3 | 16 | 0 |
+| [access](#access) | 2 | 5 | 49 | 7 | 9 | 7 | 1 |
+| [overload](#overload) | 0 | 0 | 0 | 35 | 11 | 7 | 2 |
+| [clients](#clients) | 54 | 64 | 3 | 37 | 38 | 16 | 26 |
+| [operations](#operations) | 8 | 29 | 2 | 16 | 3 | 17 | 1 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 11 | 0 |
 
 ## sql
@@ -71,6 +71,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A view's columns changed their names when its table was made again](backquotes-rename-a-views-columns.md) |
 | wrong, **damage** | [A contentless FTS5 index keeps the digits of a float that 0.4.0 replaced](contentless-search-index-stays-wrong.md) |
 | wrong | [`PRAGMA data_version` answers 0 after a write and a `BEGIN` in one request](data-version-falls-to-zero.md) |
+| wrong | [The decimal functions computed with text that is no number](decimal-functions-misread-text.md) |
 | wrong | [In a tenant with 15 digits, deleting a row with a float corrupts its FTS5 index](delete-corrupts-fts-in-imported-tenant.md) |
 | wrong | [`describe` gives a table's old columns after its own transaction has changed them](describe-gives-old-columns.md) |
 | wrong, **damage** | [A file that 0.4.0 imported may keep 0.4.0's reading of an added column](earlier-import-keeps-altered-default.md) |
@@ -78,6 +79,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [An export had half a search index while a mend was unfinished](export-has-half-filled-search-index.md) |
 | wrong | [After a failed R*Tree write, a stream outside any transaction reads old data, and can't write](failed-rtree-write-pins-old-snapshot.md) |
 | wrong | [Finishing an upgrade alters a column that 0.4.0 added to an imported tenant](finish-alters-added-column-of-imported-tenant.md) |
+| wrong | [A fix that turned `defer_foreign_keys` off again committed orphans](fix-commits-orphans-after-deferring-keys.md) |
 | wrong | [A wrong FTS5 table or WITHOUT ROWID key stayed wrong if it was too large for one commit](large-search-index-or-key-stays-wrong.md) |
 | wrong | [last_insert_rowid() is still 0 on a new stream that stays open](libsql-still-stores-rowid-zero.md) |
 | wrong | [A partial index with LIKE stays wrong if the other setting would explain it](like-hides-missing-index-entry.md) |
@@ -211,8 +213,10 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A concurrent transaction that has had a result refused conflicts with nobody](lone-concurrent-transaction-always-conflicts.md) |
 | wrong | [A note of foreign_keys=OFF bound statements after the PRAGMA was over](note-binds-the-wrong-statements.md) |
 | wrong | [A pipeline could go back to an earlier version, and show a write that wasn't committed](pipeline-goes-back-a-version.md) |
+| wrong | [A refused PRAGMA took effect when its transaction was run again](refused-pragma-holds-at-commit.md) |
 | wrong | [After a nested transaction's RELEASE, a concurrent transaction gets the same rowid, even with AUTOINCREMENT](release-repeats-autoincrement-id.md) |
 | wrong | [A resent statement that rolled back its transaction doesn't get its first answer](resend-in-transaction-changes-answer.md) |
+| wrong | [With `"retries": true`, a resend missed its committed write's receipt](resend-with-retries-misses-its-receipt.md) |
 | wrong | [A COMMIT that is resent without a key is told "rolled back, run it again", though it committed](resent-commit-says-rolled-back.md) |
 | wrong | [Over WebSocket, a batch that ends with a temporary table or a PRAGMA loses it without an error](socket-batch-drops-its-setup.md) |
 | wrong | [After `SQLITE_BUSY`, the rest of the request reads the old snapshot, even outside the transaction](stale-read-after-busy.md) |
@@ -230,20 +234,27 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A request waits without end behind its stream's cursor](request-waits-behind-its-cursor.md) |
 | outage | [A `ROLLBACK` after a missed answer leaves the write turn taken](rollback-with-old-baton-keeps-turn.md) |
 | outage | [Concurrent transactions that have rolled themselves back keep their room, and their tenant can begin no other](rolled-back-streams-refuse-transactions.md) |
+| outage, **open** | [A queued `BEGIN` that times out behind the proxy stops its tenant's writes for 5 s](timeout-behind-proxy-stalls-tenant.md) |
 | refusal | [With `--concurrent`, BEGIN IMMEDIATE after a PRAGMA fails on any unrelated commit](begin-immediate-after-pragma-takes-no-turn.md) |
 | refusal | [Blind inserts and increments conflict when their table has an ordinary trigger](blind-inserts-conflict.md) |
 | refusal | [Blind inserts and increments now conflict, when the transaction that inserted first commits second](blind-writes-conflict.md) |
+| refusal | [A change of a tenant's limits lost the transactions whose `COMMIT` was under way](change-of-limits-loses-waiting-commit.md) |
 | refusal | [A blind insert in a writer's first concurrent transaction conflicts with an ordinary one's](first-concurrent-insert-conflicts.md) |
 | refusal | [A clean stop or a move rolls back a short transaction when many are queued](handover-cuts-short-transaction-of-queue.md) |
 | refusal | [A clean stop or a move rolls back a transaction that has only just begun](handover-loses-short-transaction.md) |
 | refusal | [Blind inserts through a view conflict, when they commit out of order and a trigger adds to a balance](insert-into-view-conflicts.md) |
 | refusal | [A keyed transaction that begins with `SAVEPOINT` gets 400](keyed-savepoint-is-refused.md) |
+| refusal | [A lent transaction took the rowid of an open concurrent one](lent-insert-takes-reserved-rowid.md) |
+| refusal | [A search with an `IN` list got two plans, and so lost a lent transaction](lent-search-query-gets-two-plans.md) |
+| refusal | [After a write to `sqlite_stat1`, a lent transaction's two runs got different plans](lent-transaction-lost-after-statistics-edit.md) |
 | refusal, **open** | [A lent transaction is lost if it selects FTS5's internal values](lent-transaction-lost-to-search-internals.md) |
 | refusal | [A cursor that is closed early loses its transaction](libsql-get-of-long-result-loses-transaction.md) |
 | refusal | [A keyed transaction that is lost to a move uses up its key, and can never be run again](lost-keyed-transaction-never-reruns.md) |
 | refusal | [Abandoned transactions that were patient made their tenant pass for swamped](patient-abandoned-transactions-swamp-tenant.md) |
+| refusal | [A transaction with a string in double quotes was lost after any other commit](quoted-string-loses-plain-begin.md) |
 | refusal | [A resend waits 5 s for its own first send's transaction, and then ends it](resend-ends-its-own-transaction.md) |
 | refusal | [A resent `BEGIN` that is queued with its first send waits 5 s for it](resend-queued-with-first-send-waits.md) |
+| refusal | [A resent `BEGIN` of a client that declares retries opened a second transaction](resent-begin-opens-second-transaction.md) |
 | refusal | [The next run of a keyed transaction that was lost to silence fails too](silent-keyed-transaction-fails-twice.md) |
 | refusal | [`tenant sleep` fails the `COMMIT` of a short read-only transaction](sleep-loses-commit-of-reader-behind-proxy.md) |
 | refusal | [A lent transaction is lost when it draws a rowid, or selects a full-text table's hidden column](two-runs-of-a-statement-differ.md) |
@@ -254,6 +265,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Severity | Bug |
 |---|---|
+| loss | [An accepted loss forgot a `migrate skip`, and the tenant took that migration](accepted-loss-forgets-skip-and-migrates-twice.md) |
 | loss | [`migrate add` succeeded although only a canary could have the migration](add-succeeds-behind-a-failed-canary.md) |
 | loss | [An amendment made tenants run a migration that their tool had applied](amend-reruns-tool-migration.md) |
 | loss | [A tenant that was held as astray counted as having the migration that it lacked](astray-tenant-counts-as-migrated.md) |
@@ -264,6 +276,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A migration named as newer diesel names them runs after all that are named as older diesel does](dashed-versions-run-out-of-order.md) |
 | loss | [A dbmate migration with a dash after its number ran again after an import](dbmate-dashed-name-runs-twice.md) |
 | loss | [A migration that diesel has applied runs again, if its version is no timestamp](diesel-short-version-runs-again.md) |
+| loss | [A framework ran a migration again that Paddock had applied](django-runs-paddocks-migration-again.md) |
 | loss | [A new migration is skipped if Drizzle applied the same text before the cluster's first migration](drizzle-early-row-skips-migration.md) |
 | loss | [A migration that Drizzle had applied ran again after an import](drizzle-migration-runs-twice.md) |
 | loss | [A new migration was skipped if Drizzle had once applied the same text](drizzle-new-migration-skipped.md) |
@@ -272,11 +285,13 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A dump that is sent a statement at a time, each on a stream of its own, never takes the migrations that it lacks](dump-as-sql-misses-migrations.md) |
 | loss | [A dump that was loaded into a migrated tenant never took the migrations that it lacked](dump-into-cluster-with-migrations.md) |
 | loss | [A tenant that was loaded with SQL takes first migrations that it has already](dump-loaded-as-sql-reruns-first-migration.md) |
+| loss | [A copy that was made with the shell's `.dump` took a migration twice](dump-repeats-migration.md) |
 | loss | [After the upgrade, an earlier release's plan still ran its first migration on a tenant that had it](earlier-plan-reruns-first-migration.md) |
 | loss | [During the upgrade, `amend` without `--keep` passed for `--keep`](earlier-worker-amends-without-keep.md) |
 | loss | [A tenant with no migration yet could skip one by listing it](early-list-row-skips-migration.md) |
 | loss | [Files that Drizzle has applied run again after a formatter has touched them all, unless the first is named `0000_`](edited-drizzle-files-run-again.md) |
 | loss | [A file that a tool had applied ran again, if it was edited before it was added](edited-file-reruns-after-declaration.md) |
+| loss | [An export by a read-only name lacked the doubt of a recent `--has`](export-by-past-name-repeats-migration.md) |
 | loss | [A copy silently skipped the first migration, if an operator had overruled the tenant's list](export-keeps-overruled-list.md) |
 | loss | [A held tenant's copy forgot its doubt, and took a migration twice](export-omits-doubt-before-first-migration.md) |
 | loss | [An export at a txid kept a short list, so its import took a migration twice](export-with-short-list-repeats-migration.md) |
@@ -292,6 +307,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [An import of an export skipped migrations on the word of a tool that its tenant no longer believed](import-believes-overruled-tool.md) |
 | loss | [An import silently overruled `--has`](import-overrules-has-and-skips-migration.md) |
 | loss | [An old copy of storage loses an amendment, and no tenant is held](lost-amendment-holds-no-tenant.md) |
+| loss | [After storage had gone back, a migration that it lacked converted the application's new writes](lost-migration-converts-new-writes.md) |
 | loss | [A tenant passed for having a migration, though it had taken other SQL of that name](lost-migration-passes-for-other-sql.md) |
 | loss | [A migration deleted children that its own tool would have kept](migration-cascades-unasked.md) |
 | loss | [A comment's line end changed quoted text](mixed-line-ends-alter-text.md) |
@@ -302,6 +318,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [One new import kept `--has` from covering the imports of 0.4.0](one-new-import-defeats-has-for-old-imports.md) |
 | loss | [An open tenant reran migrations that its tool's baseline covered](open-tenant-reruns-baselined-migrations.md) |
 | loss | [A tenant that listed a future migration never took it](own-row-skips-migration.md) |
+| loss | [A worker that is listed as down begins a migration after its pause has succeeded](paused-migration-still-runs-on-unlisted-worker.md) |
 | loss | [`backup restore` from before a paused migration isn't held, and takes it at `resume`](paused-snapshot-is-not-held.md) |
 | loss | [Migrations that Play had applied ran again](play-migrations-run-twice.md) |
 | loss | [After a folder was added again in another order, a rollback went to the wrong commit](readded-folder-misleads-roll-back.md) |
@@ -374,6 +391,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [Files that were named in their order were refused, with the advice to name them in their order](advice-on-order-leads-nowhere.md) |
 | refusal | [A branch gave up on a source with a slow migration](branch-gives-up-on-slow-migration.md) |
 | refusal | [A migration with no BEGIN had its deferred foreign keys checked after each statement](deferred-keys-in-migration.md) |
+| refusal | [No dry run showed why a migration had failed on an encrypted tenant](dry-run-never-shows-encrypted-tenants-error.md) |
 | refusal | [The new command couldn't roll back through a worker of 0.4.0](new-command-cannot-roll-back-on-old-workers.md) |
 | refusal | [During an upgrade a sound first `add` was refused, with advice that didn't work](old-command-cannot-add-golang-migrate-folder.md) |
 | refusal | [A folder of Play's was refused for `;;` in a comment](play-comment-refuses-stored-folder.md) |
@@ -395,6 +413,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 |---|---|
 | loss | [In the shell, a comment that ended in CR hid the rest of a CREATE](cr-comment-hides-part-of-create.md) |
 | loss | [A D1 dump that was cut short stayed half loaded](cut-d1-dump-half-loads.md) |
+| loss | [A dump from D1 that was cut short loaded with no error](cut-d1-dump-loads.md) |
 | loss | [A dump lost a table that only looked like part of a virtual table](dump-loses-table-named-like-a-shadow.md) |
 | loss | [Exports and backups drop the rows of a tenant's own `libsql_migrations`, in a cluster that has no migrations](export-empties-own-list.md) |
 | loss | [A gzipped file in WAL mode went through a pipe, and lost its last commits](gzip-hides-wal-mode.md) |
@@ -404,6 +423,8 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [Following the advice to copy a file changed how its floats are spelled](advised-copy-changes-float-digits.md) |
 | wrong | [The shell imported damaged UTF-16 as U+FFFD](csv-import-keeps-damaged-utf16.md) |
 | wrong | [The shell split a file with semicolons at its commas](csv-import-splits-semicolon-file-at-commas.md) |
+| wrong | [The import of a tenant's own dump had amounts that were a cent off](dump-changes-rounded-amounts.md) |
+| wrong | [A dump that ended with a plain `ROLLBACK` was imported as an empty tenant](dump-that-rolls-back-imports-as-empty.md) |
 | wrong | [An import alters the values of an added text column](import-alters-added-column.md) |
 | wrong | [An import from SQLite 3.40 changes rounded amounts by a cent](import-changes-rounded-amounts.md) |
 | wrong | [An import dropped `"concurrent": false`](import-drops-concurrent-false.md) |
@@ -416,6 +437,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A number that libSQL had stored as text wasn't found after an import](number-in-text-column-is-lost.md) |
 | wrong | [Restoring a backup gave a trigger Django's function in place of its application's](restore-declares-djangos-functions.md) |
 | wrong | [Scripts and queries read damaged UTF-16 as U+FFFD](script-keeps-damaged-utf16.md) |
+| wrong | [The shell's `.import` could read another file, and store rows with foreign keys off](shell-import-reads-another-file.md) |
 | wrong | [After the upgrade, a trigger's call of its application's function ran Django's](upgrade-gives-triggers-djangos-functions.md) |
 | outage | [A dump of one long line took 2.4 GB of a worker's memory](one-line-dump-fills-memory.md) |
 | refusal | [The shell refused a dump with a large blob in a first column](blob-ends-dump.md) |
@@ -432,6 +454,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | Severity | Bug |
 |---|---|
 | loss | [A worker that was cut off missed the proxy's reset, and purged the name's later tenant](cut-off-worker-misses-hang-up.md) |
+| loss | [One damaged byte in a deleted tenant's record has the janitor erase its ten-year tag](damaged-settings-erase-kept-tag.md) |
 | loss | [After storage had lost a tenant's head, a later deletion couldn't be undone](delete-after-store-loss-cannot-be-undone.md) |
 | loss | [An abandoned administrative call with `Expect: 100-continue` ran late](expect-continue-skips-proof.md) |
 | loss | [A fix could erase an earlier fix's key](fix-renames-earlier-key.md) |
@@ -441,25 +464,35 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A worker that returns from a partition erases deleted tenants by a retention that was raised meanwhile](janitor-goes-by-old-retention.md) |
 | loss | [A view or a temporary trigger could swallow the keys of fixes](moved-keys-vanish.md) |
 | loss | [An abandoned administrative call ran late if it came on a new connection](new-connection-skips-proof.md) |
+| loss | [An old copy of storage silently lifts a legal hold, and the held tenant is erased](old-copy-of-storage-lifts-legal-hold.md) |
 | loss | [An open tenant would have gone on committing under a key that storage had lost](open-tenant-outlives-its-lost-key.md) |
 | loss | [A worker that woke from a pause ran an old purge, and erased the name's later tenant](paused-worker-purges-later-tenant.md) |
 | loss | [An abandoned administrative call ran late if it was pipelined behind another request](pipelined-call-skips-proof.md) |
 | loss | [Purge, delete and other calls ignored their body](purge-and-delete-ignore-their-body.md) |
 | loss | [A template rebuilt an FTS5 index from any table named NAME_content](template-reindexes-search.md) |
 | loss | [Two runs of `tenant restore` that started with one new log restored tenants twice](two-runs-restore-tenants-twice.md) |
+| loss | [A tenant's own tag with no end is erased though the tenant was undeleted](undeleted-tenant-loses-own-tags.md) |
+| wrong | [An accepted loss silently takes commits from a group's tag that isn't sealed](accepted-loss-changes-pending-tag.md) |
 | wrong | [An application can store the key of a fix that it never had](application-invents-fix-keys.md) |
 | wrong | [A feed deleted rows that still existed, if a key had `COLLATE uint` or `decimal`](feed-deletes-rows-under-uint-collation.md) |
+| wrong | [After a worker died, a fix reported few of the rows that it had changed](fix-report-disowns-its-own-changes.md) |
 | wrong | [A time up to a minute ahead meant now](future-time-means-now.md) |
 | wrong | [A large commit was dated before its upload, so a fork or restore to an earlier time contained it](large-commit-is-backdated.md) |
+| wrong | [A legal hold turns a tag back into the deleted one that had its name](legal-hold-turns-tag-into-deleted-one.md) |
 | wrong | [Two `tenant limits` commands undo each other](limits-undo-each-other.md) |
 | wrong | [A listing's usage fell](listing-usage-falls.md) |
 | wrong | [An export with a malformed point gave the present](malformed-point-exports-now.md) |
+| wrong | [One name gives a deleted tenant's books to a read, and the live tenant's to a fork](one-tag-name-means-two-tenants.md) |
 | wrong | [One worker's wrong clock misdates commits, so a restore to a time gives wrong data](one-wrong-clock-misdates-history.md) |
 | wrong | [--at-txid 0100 restored txid 64](padded-txid-is-octal.md) |
 | wrong | [A caller's proof of presence overwrote a byte of an earlier pipelined answer](prelude-corrupts-pipelined-answer.md) |
+| wrong | [After an undelete, a resent request applied again](resend-after-undelete-applies-twice.md) |
+| wrong | [A resent request applied again once a deleted tenant had come back at a tag](resend-at-deleted-tenants-tag-applies-twice.md) |
 | wrong | [A restore that had applied could be answered `OUT_OF_RANGE`](resent-restore-is-refused.md) |
 | wrong | [The log of a rehearsal makes `tenant restore` skip the real tenants](restore-log-passes-for-another-cluster.md) |
 | wrong | [After a restore, a tenant whose schema cookie had wrapped kept its later schema](restore-wraps-schema-cookie.md) |
+| wrong | [A restored cluster tags a deleted group's name at a time before the restore, and the tag lacks its tenants](restored-clusters-tag-omits-deleted-groups-tenants.md) |
+| wrong | [A tag from a backup that was made before its sealing never matches its proof](restored-tag-fails-its-proof.md) |
 | wrong | [A resumed fix said that it "was not started", though it had changed tenants](resumed-fix-says-not-started.md) |
 | wrong | [A shred didn't say that backups have an undeleted tenant in the clear](shred-silent-on-undeleted-plain-tenant.md) |
 | wrong | [A clock that is 0.9 s fast misdates commits](slightly-fast-clock-misdates-commits.md) |
@@ -484,10 +517,13 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | leak | [An upload that landed over half a minute after a purge stayed in the bucket](upload-lands-after-purge.md) |
 | refusal | [A tenant that can't be opened can be neither deleted nor purged](damaged-tenant-cannot-be-purged.md) |
 | refusal | [A deleted tenant is refused to an undelete up to a second before its retention ends](deleted-tenant-expires-early.md) |
+| refusal | [An encrypted tenant couldn't be forked if the two names had over 109 characters](encrypted-fork-fails-for-long-names.md) |
 | refusal | [Expiry cuts short an export, a fork or a restore of the past](expiry-cuts-reads-of-the-past.md) |
+| refusal | [One held tenant whose key is denied keeps every group's tags from ending](held-tenants-denied-key-stops-all-tags-ending.md) |
 | refusal | [A restore that differs in more pages than its writer has room for never succeeds](large-restore-never-succeeds.md) |
 | refusal | [With slow storage, several undeletes of one name undo each other, and all fail](rival-undeletes-undo-each-other.md) |
 | refusal | [A fork that outlasted its source's idle time got 504](slow-fork-of-idle-tenant-gets-504.md) |
+| refusal | [One new tenant that hasn't sent SQL yet fails every query of a closed month](unused-tenant-fails-query-at-tag.md) |
 | minor | [A creation that died hid the name's deleted tenant from the listing for six hours](dead-creation-hides-deleted-tenant.md) |
 | minor | [A fork and a move hang on a writer that has just gone deaf](deaf-writer-holds-fork-and-move.md) |
 | minor | [A dry run passed on a tenant that takes no write](dry-run-passes-on-frozen-tenant.md) |
@@ -508,8 +544,12 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A backup skipped the last commits of a deleted tenant that had gone back](aside-misses-commits-after-going-back.md) |
 | loss | [A backup copied a damaged file from S3, and every command called it sound](backup-copies-damage-as-sound.md) |
 | loss | [When storage lost a file, the backup dropped its own copy and said that all was sound](backup-drops-file-that-storage-lost.md) |
+| loss | [A backup silently drops a deleted tenant's ten-year tags when storage has lost them](backup-drops-kept-tags-that-storage-lost.md) |
 | loss | [A backup that succeeded lacked commits from before it began](backup-joins-earlier-checkpoint.md) |
+| loss | [A backup succeeds without tenants whose slots have just moved](backup-lacks-tenants-after-move-from-cut-off-group.md) |
 | loss | [A backup left out a live tenant whose delete had reached one store](backup-omits-tenant-whose-delete-failed.md) |
+| loss | [A cluster that is restored from an earlier snapshot lacks later legal holds](cluster-from-earlier-snapshot-drops-legal-hold.md) |
+| loss | [For up to an hour, a continuous backup has no state with a deleted tenant's group tag](continuous-backup-lacks-deleted-tenants-pending-tag.md) |
 | loss | [A tenant that was deleted during a run was set aside as of the run before](deletion-during-run-lacks-last-commits.md) |
 | loss | [One blank reply from S3 gave a hollow backup that passed its check](empty-listing-hollows-backup.md) |
 | loss | [After a restore from a continuous backup, expiry deleted a file that the tenant needed](expiry-deletes-restored-tenants-live-file.md) |
@@ -525,6 +565,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A tenant that had been idle for longer than the retention couldn't be backed up](idle-tenant-cannot-be-backed-up.md) |
 | loss | [An interrupted restore of a lost tenant made the backup drop that tenant](interrupted-restore-drops-tenant-from-backup.md) |
 | loss | [The keys' backup missed a change of master key whose command had failed](keys-backup-misses-a-failed-change.md) |
+| loss | [A large backup exits with 0 though its snapshot can't be restored](large-backup-succeeds-though-it-cannot-restore.md) |
 | loss | [A head that reached only one store counts as restored](lone-head-counts-as-restored.md) |
 | loss | [A prune by 0.4.0 empties the copies that were set aside, and later prunes fail](old-prune-guts-asides-and-blocks-pruning.md) |
 | loss | [An earlier namesake's tombstone made the backup drop a tenant that nobody had deleted](old-tombstone-drops-later-tenant-from-backup.md) |
@@ -532,17 +573,24 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [Pruning deleted files that Paddock never wrote](prune-deletes-foreign-files.md) |
 | loss | [After one lost object, a prune deleted sound files of a snapshot that it kept](prune-deletes-kept-files-after-one-lost-object.md) |
 | loss | [Pruning a place that was also the cluster's storage deleted the live tenants' files](prune-deletes-live-storage.md) |
+| loss | [A prune deletes snapshots under a legal hold](prune-ignores-new-hold.md) |
 | loss | [After a prune of a directory, a power cut can bring back a snapshot without its files](prune-syncs-no-deletion.md) |
 | loss | [A prune deleted the last whole snapshot while a loss was being mended](prune-takes-last-whole-snapshot.md) |
 | loss | [Beside a continuous backup, purging a tenant and restoring it lost up to an hour](purge-and-restore-loses-the-last-hour.md) |
 | loss | [A run of `restore-cluster` that was refused chooses the snapshot for the next](refused-restore-chooses-the-snapshot.md) |
+| loss | [A tenant that is renamed during a backup is restored under neither name](renamed-tenant-is-in-no-snapshot.md) |
+| loss | [A restore that was run again after the keys' volume was mounted never copied deleted tenants' keys](repeated-restore-skips-deleted-tenants-keys.md) |
 | loss | [After a failed import of a name, `restore-cluster` can succeed without that tenant's files](rerun-restores-tenant-without-files.md) |
 | loss | [A restarted follower drops commits that only it had, with no prune](restarted-follower-drops-expired-commits.md) |
 | loss | [After one blank listing, restore-cluster replaced a live cluster's keys](restore-cluster-overwrites-live-keys.md) |
 | loss | [A restore without a template counts its tenants as restored, and backups of them succeed](restore-without-template-breaks-tenants.md) |
+| loss | [A restored cluster forgot recent forks, so a rotation left them behind](restored-cluster-forgets-forks-of-keys.md) |
+| loss | [A restored cluster and its backups lack a deleted tenant's ten-year tag](restored-cluster-lacks-deleted-tenants-kept-tag.md) |
+| loss | [`backup restore` put a copy under a retired master key](restored-copy-gets-retired-master-key.md) |
 | loss | [A rotation said nothing of the keys that only their backup has](rotation-silent-on-keys-that-storage-lost.md) |
 | loss | [A run that overlapped another left later snapshots naming files that were gone](second-run-poisons-backups.md) |
 | loss | [If runs were further apart than the retention, a tenant that had gone back wasn't set aside](short-retention-skips-set-aside.md) |
+| loss | [A shred destroys a ten-year tag that it didn't name, if only the backup has that](shred-destroys-kept-tag-that-only-backup-has.md) |
 | loss | [A shred in a restored cluster destroyed kept tags without asking](shred-destroys-tags-left-in-a-backup.md) |
 | loss | [A continuous backup skipped what changed while its machine was suspended](suspended-follower-leaves-a-gap.md) |
 | loss | [A sweep could delete a part of the past of a tenant whose long log 0.4.0 had restored](sweep-misses-late-files-of-long-restore.md) |
@@ -551,10 +599,12 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A deleted tenant's copy was refused for a version that it didn't have](aside-blames-amended-copy.md) |
 | wrong | [A deleted tenant's copy forgot that its migration had been amended](aside-forgets-that-migration-was-amended.md) |
 | wrong | [A deleted tenant's copy passed a bad migration off as the amended one](aside-passes-bad-migration-as-amended.md) |
+| wrong | [A backup gives a group's deleted tag in place of the one that replaced it](backup-gives-deleted-tag-for-its-replacement.md) |
 | wrong | [A continuous backup's lag could be that of other places](backup-lag-of-another-place.md) |
 | wrong | [One wrong clock made a continuous backup's lag optimistic](backup-lag-trusts-one-clock.md) |
 | wrong | [One tenant that was restored from before an amendment passed for having it](backup-restore-passes-old-copy-as-amended.md) |
 | wrong | [A run could copy a cold head that was never settled](backup-takes-unsettled-cold-head.md) |
+| wrong | [`backup check --pages` passed a backup whose deleted tenants' tags couldn't be decrypted](check-passes-deleted-tenants-unreadable-tags.md) |
 | wrong | [A backup can pair a tenant's earlier copy with an amended plan](earlier-copy-predates-amended-plan.md) |
 | wrong | [An export or a fork at a time lacked earlier commits, if the tenant came from a continuous backup](folded-checkpoint-misdates-history.md) |
 | wrong | [A continuous backup's snapshots turned off the warning about `--every` in a second place](follower-silences-overdue-snapshots.md) |
@@ -569,6 +619,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [`backup missing` said that everything was restored, though a tenant was left out](missing-overlooks-given-up-tenant.md) |
 | wrong | [The status forgets a dead backup once another starts in a new place](new-place-hides-silent-backup.md) |
 | wrong | [A group's tag that was deleted and made again is read as the old one](replaced-tag-is-read-as-the-old-one.md) |
+| wrong | [After `backup restore` under the same name, a resent request applied again](resend-after-backup-restore-applies-twice.md) |
 | wrong | [A restored cluster refused a resent COMMIT that it had](resent-commit-refused-after-restore.md) |
 | wrong | [The status gave a lag for a continuous backup that couldn't be restored](restarted-part-unfinishes-the-backup.md) |
 | wrong | [A cluster that is restored between a rollback and its amendment keeps the bad rows in some tenants](restore-between-rollback-and-amend-keeps-bad-rows.md) |
@@ -577,14 +628,18 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A restore of the cluster brought back a deleted tenant that its run had missed](restore-revives-deleted-tenant-that-was-missed.md) |
 | wrong | [A restored cluster passes a bad migration as amended, if the plan never noted its rollback](restored-cluster-misses-unnoted-rollback.md) |
 | wrong | [A restored cluster's query at a tag silently leaves out its deleted tenants](restored-tag-leaves-out-deleted-tenants.md) |
+| wrong | [After a restore from a continuous backup, a month's tag silently lacks a deleted tenant](restored-tag-silently-lacks-earlier-deletion.md) |
 | wrong | [After an interrupted backup, the next snapshot had tenants twice](resumed-backup-doubles-tenants.md) |
 | wrong | [With `backup run --every` to two places, the death of one was never reported](second-series-silences-dead-backup.md) |
 | wrong | [A snapshot that lacked a tenant's template succeeded, and passed its check](snapshot-lacks-its-tenants-template.md) |
 | wrong | [A snapshot lacked the tags of a tenant that had just been deleted](snapshot-misses-a-late-deletions-tags.md) |
 | wrong | [A snapshot paired a bad migration's rows with the amended plan](snapshot-pairs-bad-migration-with-amended-plan.md) |
+| leak | [A cluster that is restored from an earlier snapshot stores a customer's new rows in the clear](cluster-from-earlier-snapshot-drops-customers-key.md) |
+| leak | [A shredded key stayed in a bucket whose versioning was suspended](keys-backup-keeps-shredded-key.md) |
 | leak | [A tenant that a backup missed was given its purged namesake's books](missed-tenant-keeps-purged-namesake.md) |
 | leak | [A prune could leave an erased tenant in the place without a word](prune-hides-what-it-kept.md) |
 | leak | [A copy from a backup was plain, though its tenant had since got a master key](restored-copy-lacks-a-later-master-key.md) |
+| leak | [A key that was copied during its shred stayed in the keys' place](shred-misses-key-copied-beside-it.md) |
 | leak | [A shred missed the keys that storage had lost](shred-misses-keys-that-storage-lost.md) |
 | outage | [One archived file ends a tenant's backups for good](archived-file-ends-tenants-backups.md) |
 | outage | [A backup's program ignored the cluster's level](backup-ignored-the-level.md) |
@@ -686,6 +741,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [An answer could leave unproved on its caller's word](exit-trusts-that-others-proved-an-answer.md) |
 | minor | [On three disks, a late standby held reads too long, and cost tenants their mark after it was back](late-standby-holds-reads-too-long.md) |
 | minor | [Each move restarts the checkpoint timer, so a commit may never reach storage](moves-postpone-checkpoint.md) |
+| minor, **open** | [A paused standby holds up all of a tenant's writes for a second](paused-standby-holds-writes-for-a-second.md) |
 | minor | [With 24,000 open tenants, `redundant` takes over 30 s to return](redundancy-returns-late-with-many-tenants.md) |
 | minor | [A writer swapped a standby for itself, again and again](swap-chooses-the-same-standby.md) |
 | minor | [After a swap of standbys, the status could say "not redundant" though nothing had failed](swap-counts-as-repair.md) |
@@ -699,6 +755,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss, **limit** | [A copy of storage that lacks only its last second passes while both workers that knew of it are off](copy-passes-while-its-last-writer-is-off.md) |
 | loss | [A flipped bit in a worker's temporary files was served, committed and stored](damaged-journal-is-committed.md) |
 | loss | [One blank reply from S3 erased a deleted tenant that should have been kept](empty-listing-erases-deleted-tenant.md) |
+| loss | [One flipped bit in a bucket deletes a live tenant, and its files are then erased](flipped-bit-in-bucket-deletes-tenant.md) |
 | loss | [The list of open tenants could leave out a lease that a claim had found](index-omits-a-claimed-lease.md) |
 | loss | [A log that Pebble kept for reuse proves an index that has lost its tables](kept-log-proves-empty-index.md) |
 | loss | [Giving memory back empties other cached pages where the kernel's pages are large](large-kernel-pages-empty-cached-pages.md) |
@@ -723,6 +780,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A reused key got the first answer, if the two bodies had one hash](key-reuse-passes-with-equal-hash.md) |
 | wrong | [A listing called a head settled that a later claim could miss](listing-settles-too-soon.md) |
 | wrong | [Listings and queries across tenants answered from an old copy of a later group](listing-shows-an-old-group.md) |
+| wrong | [A query misses commits and new tenants just after their slots have moved](query-misses-commits-just-after-slots-move.md) |
 | wrong | [Packs that were brought back never reached a store that had caught up without them](restored-packs-never-reach-a-peer.md) |
 | wrong | [A store passed over the head of a slot that had returned](returned-head-is-passed-over.md) |
 | wrong | [On a bucket that lists its keys out of order, listings missed tenants](unordered-bucket-hides-tenants.md) |
@@ -731,6 +789,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | leak | [A store forgets a hole that it failed to punch, so purged bytes stay on its disk](failed-hole-is-forgotten.md) |
 | leak | [A thousand names that the janitor couldn't tidy stopped every purge](failing-names-starve-the-janitor.md) |
 | leak | [A new group that fills up during a move keeps its copies of purged tenants](full-group-keeps-purged-tenant.md) |
+| leak | [A full store never takes the deletions that it missed](full-store-never-takes-deletions-that-it-missed.md) |
 | leak | [A store kept the old heads of tenants that had moved to another group](moved-slot-keeps-old-heads.md) |
 | leak | [On S3, one tenant whose head couldn't be read stopped every other tenant's purge](one-damaged-head-stops-all-purges.md) |
 | leak | [A purged tenant stays on a new group's stores if another group is added during a stuck move](purge-misses-passed-over-group.md) |
@@ -744,10 +803,12 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [While the first group of stores is down, no other group's tenants open or fail over](first-group-outage-stops-all-groups.md) |
 | outage | [Adding a group, the remedy for full stores, trips over files that only one store took](full-group-cannot-move.md) |
 | outage | [One full store of the first group stalls a move of slots, and keeps slots sealed](full-store-stalls-move.md) |
+| outage | [With full stores, a purge and a revocation wait behind a checkpoint](full-stores-block-purge-and-revocation.md) |
 | outage | [After a restart, full stores can neither delete nor give slots to a new group](full-stores-never-catch-up.md) |
 | outage | [With storage down, an open tenant whose pages are cached can't commit with a key](keyed-write-on-cached-pages-needs-storage.md) |
 | outage | [An upgraded spare store that is killed as its group is added takes its peers for lost](killed-spare-store-accuses-peers.md) |
 | outage | [With storage down, a large write holds up its tenant's small commits](large-write-blocks-small-commits-without-storage.md) |
+| outage | [With full stores, one large write starves its tenant's small ones](large-write-keeps-turn-while-stores-are-full.md) |
 | outage | [A batch that was sealed from a copy until its restore stays sealed](lasting-seal-outlives-restore.md) |
 | outage | [Lone PRAGMAs kept a tenant's checkpoint from finishing](lone-pragmas-starve-checkpoints.md) |
 | outage | [A worker that has heard of no other fails requests while it lacks storage](lone-worker-fails-requests.md) |
@@ -756,8 +817,10 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A new group's own fetches overload an idle old group, and each refusal starts the batch again](move-overloads-itself.md) |
 | outage | [On S3, one head that couldn't be read stopped the feed of changed tenants, and the care of workers](one-unreadable-head-stops-feed-and-recovery.md) |
 | outage | [A worker's own uploads maroon it, on a link that carried them before](own-upload-maroons-worker.md) |
+| outage | [The status advises repeating a drain that can never end](repeated-drain-never-ends-after-first-group-went-back.md) |
 | outage | [A restore to a time before a quiet stretch got 504, again and again](restore-to-quiet-time-times-out.md) |
 | outage | [A sealed batch's tenants stay refused after the first group of stores is put back](restored-group-strands-sealed-batch.md) |
+| outage | [Rival movers keep slots sealed while the link between two groups is slow](rival-movers-keep-slots-sealed-on-slow-link.md) |
 | outage | [On slow storage, rival changes of one head undo each other for as long as they last](rival-updates-undo-each-other.md) |
 | outage | [On S3, enough deleted tenants made every listing and backup fail](s3-deletions-end-backups.md) |
 | outage | [If the moving store dies, its successor copies the whole batch again while it is sealed](sealed-batch-copied-again.md) |
@@ -775,7 +838,9 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [On S3, one head that couldn't be read failed every query across tenants](unreadable-head-fails-queries-and-migrations.md) |
 | outage | [A new group with one store that was started on 0.2.0 takes its other two for lost](upgraded-spare-store-accuses-peers.md) |
 | outage | [With storage in a versioned bucket of SeaweedFS, no backup ends, and listings repeat tenants](versioned-bucket-never-backs-up.md) |
+| outage | [A move fills the disks of a group that has no room for it](weight-is-accepted-for-group-with-no-room.md) |
 | refusal | [On lagging links, SQL that reads pages from storage is cut off](lag-cuts-off-page-reads.md) |
+| refusal | [No cluster can be founded on MinIO](no-cluster-starts-on-minio.md) |
 | refusal | [Stores that are far away, but idle, are taken for overloaded](slow-stores-refuse-opens.md) |
 | refusal | [Throttling with status 400 failed a request to S3](throttled-request-is-not-retried.md) |
 | refusal | [On S3, one head that can't be read fails the commands for migrations](unreadable-head-fails-migration-commands.md) |
@@ -850,36 +915,47 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Severity | Bug |
 |---|---|
+| loss | [A tenant stayed open after its master key was replaced by another of its name](remade-master-key-leaves-tenant-open.md) |
 | loss | [A change of schema outlived its audit event](schema-change-lost-from-audit-log.md) |
+| wrong | [`paddock audit` didn't say whose schema was changed](audit-command-omits-tenant-of-schema-change.md) |
+| wrong | [The audit log didn't say which tenant was copied through a URL without its name](audit-log-omits-tenant-of-copy.md) |
 | wrong | [The audit log drops admin and named SQL past 2,000 requests between uploads](audit-log-only-counts-past-its-bound.md) |
 | wrong | [A narrow token got around a check with `case_sensitive_like`](like-pragma-bends-constraints.md) |
 | wrong | [A query parameter that a call doesn't take was ignored](unknown-parameter-is-ignored.md) |
 | leak | [An administrative call ran on after its token had ended](admin-call-outlives-its-token.md) |
 | leak | [The audit log kept the values in a migration](audit-log-keeps-migration-values.md) |
+| leak | [A claim named `Sub` took the place of `sub`](claim-in-other-case-replaces-subject.md) |
 | leak | [A secret's first admin token works again on empty storage, though it was rotated out](empty-storage-revives-admin-token.md) |
 | leak | [An empty token file ran as the admin, and some commands took an empty flag for none](empty-value-widens-command.md) |
 | leak | [An ended token could accept the loss of stores at a worker that missed its end](ended-token-accepts-loss-of-stores.md) |
 | leak, **open** | [An ended token works until the term ends at a worker that hears from no node that knows](ended-token-works-without-storage.md) |
 | leak | [An expired token still wrote and read, if its body arrived slowly](expired-token-still-writes.md) |
+| leak | [An export or a cursor outlasted a provider's withdrawn key](export-outlasts-withdrawn-key.md) |
 | leak | [`token revoke` with the token in place of its name put that token in the logs](failed-revoke-logs-live-token.md) |
 | leak | [A worker whose disk hangs goes on taking a token whose revocation it missed](hung-disk-keeps-revoked-token.md) |
 | leak | [A token that may only create tenants sets their limits](import-sets-limits-without-scope.md) |
 | leak | [A token that may not delete tags ends one by keeping it](keeping-a-tag-deletes-it.md) |
 | leak | [`--lend-keys` writes the bucket's secret key to the logs](lent-keys-in-the-logs.md) |
+| leak | [A limited token committed with foreign keys off](limited-token-writes-with-keys-off.md) |
 | leak | [Ended tokens worked again after the loss of two stores was accepted](lost-stores-revive-ended-tokens.md) |
 | leak | [After the secret was replaced, the next plan wrote the leaked one back](new-plan-writes-old-secret.md) |
 | leak | [Ended tokens worked again on an old copy of storage](old-storage-revives-ended-tokens.md) |
 | leak | [A path could begin with one tenant's URL and reach another](prefix-hides-another-tenant.md) |
+| leak | [Adding an issuer again revived the tokens that its removal had ended](removed-issuers-tokens-come-back.md) |
 | leak | [A tenant's revocation that had to be repeated was undone by an old copy of storage](repeated-revocation-is-forgotten.md) |
+| leak | [A token with no right to the schema got around triggers by its policy on conflicts](replace-gets-round-triggers-of-no-schema-token.md) |
 | leak | [A replaced writer served a transaction's new reads, to a revoked token](replaced-writer-serves-reads.md) |
+| leak | [A restart gave a provider's withdrawn key another five minutes](restart-prolongs-withdrawn-key.md) |
 | leak | [A worker that missed a revocation, and restarts while storage is down, takes the revoked token](restarted-worker-takes-revoked-token.md) |
 | leak | [`restore-cluster` brings back tokens that were revoked since the snapshot](restore-cluster-revives-tokens.md) |
 | leak | [Running `restore-cluster` again revives a retired key, and ends tokens that nobody ended](restore-rerun-revives-retired-key.md) |
+| leak | [In a restored cluster, a deleted tenant's tokens opened the next tenant of its name](restored-cluster-forgets-used-names.md) |
 | leak | [A revocation after an undelete was undone by an old copy of storage](revocation-after-undelete-is-forgotten.md) |
 | leak | [Before `upgrade finish`, an accepted loss left a tenant's revoked token working](revocation-before-finish-is-forgotten.md) |
 | leak | [After `restore-cluster`, revoking doesn't end some tokens that were issued after the snapshot](revoke-after-restore-cluster.md) |
 | leak | [A revocation passes over a serving worker that is listed as down](revoke-skips-unlisted-worker.md) |
 | leak | [A revocation through a cut-off worker succeeds, and healthy workers go on taking the token](revoke-through-cut-off-worker.md) |
+| leak | [A revoked subject's cursor went on after a `hello` with another's token](revoked-subjects-cursor-goes-on.md) |
 | leak | [A revoked token opened WebSockets, and got its tenant's real ones closed](revoked-token-closes-tenants-sockets.md) |
 | leak | [A revoked token went on fetching rows from a WebSocket's cursor](revoked-token-fetches-open-cursor.md) |
 | leak | [A read of the past was answered long after its token's revocation](revoked-token-gets-answer-from-the-past.md) |
@@ -887,11 +963,15 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | leak | [A waiting write still applies after its named token, admin token or key has been ended](revoked-token-writes-while-waiting.md) |
 | leak | [After an old copy of storage, the next rotation brought back a retired key](rotation-after-old-copy-revives-retired-key.md) |
 | leak | [A redirect from S3 can send a file and its credentials in plain text](s3-redirect-leaves-tls.md) |
+| leak | [A writer's slow clock defeated a revocation](slow-clock-defeats-revocation.md) |
 | leak | [Other users of a machine can read a store's index](store-index-is-open-to-other-users.md) |
 | leak | [Timing could confirm a guess at the literals in a neighbour's full-text query](timing-confirms-a-full-text-query.md) |
 | leak | [A tenant could confirm a guess at another's SQL literals by timing](timing-confirms-anothers-literals.md) |
 | leak | [One worker's wrong clock let expired tokens write, and gave new ones the wrong life](token-expiry-trusts-one-clock.md) |
 | leak | [An undelete brought back an issuer's revoked tokens](undelete-revives-issuers-tokens.md) |
+| leak | [A provider's last key was trusted for good after its withdrawal](withdrawn-last-key-works-for-good.md) |
+| leak | [A tenant that woke during a check went on serving after its master key was denied](woken-tenant-outlives-denied-key.md) |
+| outage | [A writer's fast clock locked out all of a tenant's users](fast-clock-locks-out-providers-users.md) |
 | outage | [A worker that restarts while the stores are full refuses every token](full-stores-lock-out-restarted-workers.md) |
 | outage | [A cluster started on its id without `pdk-`, and had other keys](id-passes-without-its-prefix.md) |
 | outage | [At a worker that missed a rotation, neither admin token could accept the loss of stores](no-admin-token-accepts-loss-of-stores.md) |
@@ -899,9 +979,14 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [Running `restore-cluster` again ends the tokens that applications are using](restore-rerun-ends-kept-tokens.md) |
 | outage | [Changes of schema could take 400 MB of a worker's memory while storage was down](schema-events-fill-memory.md) |
 | refusal | [Idle connections keep the proxy from resending large requests](announced-bodies-take-the-proxys-room.md) |
+| refusal | [A cursor on a tag ended with its first token, though that was renewed](past-cursor-ignores-renewed-token.md) |
+| refusal | [A provider's token from just after its tenant was refused for good](providers-new-token-refused-in-same-second.md) |
 | refusal | [A long query's cursor ends with the token that a second `hello` has renewed](read-cursor-ends-despite-renewed-token.md) |
+| refusal | [`OR REPLACE` with `RETURNING` needed `read` on a table that only a trigger writes](returning-needs-read-on-triggers-table.md) |
 | refusal | [A revocation fails while a later group of stores is down](revocation-needs-every-group.md) |
 | refusal | [`PRAGMA table_list` was refused to a narrow token](table-list-needs-rights.md) |
+| refusal | [A trigger that checks foreign keys was judged by the token's rights](triggers-key-check-refuses-and-rolls-back.md) |
+| refusal | [A valid token of over 4 KB couldn't open a WebSocket](websocket-refuses-long-token.md) |
 | minor | [Requests that finished during a clean stop were missing from the audit log](audit-lost-on-sigterm.md) |
 | minor | [The audit log left out a statement that was the end of an earlier one](audit-omits-statement.md) |
 | minor | [The audit log didn't say which tenant a refused SQL request was for](audit-refusals-lack-tenant.md) |
@@ -944,6 +1029,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A few slow cursors of large rows hold up other tenants' large requests](slow-cursors-stall-neighbours.md) |
 | outage | [On a slow disk, a resend waits while other answers are erased](slow-disk-delays-resends.md) |
 | outage | [An export that is read slowly stops its tenant's commits, and its neighbours'](slow-export-stops-commits.md) |
+| outage | [Seven calls of 4 MB, with no valid token, took a worker of 512 MB to 1.2 GB](small-calls-take-three-times-memory.md) |
 | outage | [One tenant's sort fills its worker's disk, and the worker exits](sort-fills-disk-worker-exits.md) |
 | outage | [A spared cursor that is read slowly keeps long reports from ending](spared-cursor-starves-reports.md) |
 | outage | [Sixteen cursors that nobody reads refuse all of a tenant's reads](unread-cursors-hold-all-reads.md) |
@@ -971,14 +1057,18 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Severity | Bug |
 |---|---|
+| loss | [Active Record gets empty records for good, and its writes to them vanish](active-record-gets-empty-records.md) |
 | loss, **limit** | [Closing a WebSocket's stream rolls back its transaction, with no error](closed-websocket-stream-rolls-back.md) |
 | loss | [In the Go client, `$2` before `$1` swapped their arguments](dollar-numbers-swap-arguments.md) |
 | loss | [A BEGIN on a stream that is then closed does nothing, with no error](dropped-stream-forgets-its-begin.md) |
 | loss | [Behind a gateway that echoes headers, a write would apply twice](echoed-stamp-repeats-a-write.md) |
+| loss | [Eloquent's `DB::transaction` returns well, though a failover has lost all of it](eloquent-reports-commit-of-lost-transaction.md) |
+| loss | [Eloquent's `dropAllTables` drops nothing, and empties a local file of the tenant's name](eloquent-wipe-empties-a-local-file.md) |
 | loss | [A Turso replica whose file exists still commits half a transaction](existing-turso-replica-still-commits-half.md) |
 | loss | [After a failed script, serverless can forget its transaction unnoticed](failed-script-leaves-unguarded-transaction.md) |
 | loss | [An application's first schema passes for a dump, so a later `REPLACE` may cascade](first-schema-ends-keys-off-note.md) |
 | loss | [A fix that is sent over HTTP loses the CR in its quoted text](fix-drops-cr-in-quoted-text.md) |
+| loss | [Behind a gateway that sorts JSON's keys, a migration of `@tursodatabase/serverless` deleted child rows](gateway-that-sorts-json-lifts-client-guards.md) |
 | loss | [The Go client swaps the arguments of `:2, :1` and `@p2, @p1`](go-client-swaps-numbered-arguments.md) |
 | loss | [The Go driver's pool loses foreign_keys=OFF, and a DELETE cascades](go-pool-loses-keys-off-and-cascades.md) |
 | loss | [The Go driver's pool loses a foreign_keys=OFF that came in a script](go-pool-script-loses-keys-off.md) |
@@ -989,6 +1079,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [The JavaScript `transaction` commits twice through an embedded replica](js-transaction-commits-twice-on-replica.md) |
 | loss | [paddock-fetch's transaction applies twice what precedes a script's own COMMIT](js-transaction-script-commits-twice.md) |
 | loss | [In the Go client, a foreign_keys=OFF behind a COMMIT leaves no note](keys-off-behind-commit-leaves-no-note.md) |
+| loss | [After a COMMIT failed on a deferred key, Knex's later writes succeeded and never committed](knex-writes-join-transaction-whose-commit-failed.md) |
 | loss, **client** | [exec() of the libsql package swaps the numbers of LIMIT a, b](libsql-exec-swaps-limit-and-offset.md) |
 | loss | [With the libsql package, the rest of a transaction commits alone after its COMMIT has failed](libsql-failed-commit-commits-the-rest.md) |
 | loss | [The libsql package's pragma() loses foreign_keys=OFF, and a DELETE cascades](libsql-pragma-call-loses-keys-off-and-cascades.md) |
@@ -1004,6 +1095,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A `database/sql` connection returned to its pool inside a transaction, and acknowledged INSERTs vanished](pool-keeps-open-transaction.md) |
 | loss | [A PRAGMA with other SQL behind it ends with its stream, and a later DELETE cascades](pragma-ends-with-its-request.md) |
 | loss | [The proxy dropped a restore's key, so a resend restored again](proxy-drops-restore-key.md) |
+| loss | [A stopping proxy redirected `POST /db/TENANT` to the tenant named `pipeline`](proxy-restart-redirects-write-to-another-tenant.md) |
 | loss, **limit** | [After a script has failed at its COMMIT, a repair commits without the script's writes](repair-after-failed-script-commits-alone.md) |
 | loss, **client** | [On a replica of @libsql/client, a lone BEGIN succeeds and does nothing](replica-drops-lone-begin.md) |
 | loss, **client** | [On a libSQL replica, a query that was prepared earlier misses its transaction's writes](replica-read-misses-own-transaction.md) |
@@ -1013,25 +1105,53 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss, **client** | [migrate() of Turso's serverless client cascades](serverless-migrate-cascades.md) |
 | loss | [An indented command in the shell drops the next statement](shell-indented-command-drops-statement.md) |
 | loss | [Text that was pasted at the shell's prompt was stored altered](shell-paste-alters-text.md) |
-| loss, **limit** | [The `sqlite3` program's `.import` loses its rows with no error](sqlite3-import-ignores-failed-commit.md) |
+| loss | [After a failover, `.dump` exits with 0 and no message](sqlite3-dump-exits-0-after-failover.md) |
+| loss | [The `sqlite3` program's `.import` loses its rows with no error](sqlite3-import-ignores-failed-commit.md) |
+| loss | [The `sqlite3` program binds every `.parameter` as NULL on a tenant](sqlite3-program-binds-parameters-as-null.md) |
 | loss | [A Turso replica commits a debit without its credit](turso-replica-commits-half.md) |
 | loss, **client** | [A Turso replica reports writes that the tenant never gets](turso-replica-keeps-its-writes.md) |
 | loss | [After a `COMMIT` statement, a Go transaction's later statements committed one by one](tx-goes-on-after-its-commit.md) |
+| wrong | [Active Record commits the rest of a lost transaction, row by row](active-record-commits-half-a-lost-transaction.md) |
+| wrong | [The manual's `env.py` for Alembic leaves foreign keys off for the application's requests](alembic-leaves-foreign-keys-off-in-the-pool.md) |
+| wrong | [A `COMMIT` in doubt reaches the program without `OUTCOME_UNKNOWN`](commit-in-doubt-loses-outcome-unknown.md) |
 | wrong | [The shell's CSV printed NULL and the empty text alike](csv-null-and-empty-alike.md) |
+| wrong | [A result that a move cuts short says `SQLITE_BUSY`, and the next step repeats its rows](cut-result-says-busy-and-repeats-its-rows.md) |
+| wrong | [Through the SQLite library, `PRAGMA defer_foreign_keys` before `BEGIN` does nothing](deferred-keys-before-begin-do-nothing.md) |
+| wrong | [With the `engine_for` of 0.6.0, a long transaction makes another thread's statements commit one by one](earlier-engine-for-loses-transactions-to-new-busy.md) |
 | wrong | [A takeover that runs out of memory damages an embedded replica](early-checkpoints-take-replicas-back.md) |
+| wrong | [A failover leaves one of Eloquent's migrations half done](eloquent-migration-stays-half-done.md) |
+| wrong | [Eloquent runs a failed transaction's `afterCommit` work, in the next tenant](eloquent-runs-after-commit-of-lost-transaction.md) |
 | wrong | [A feed gives an added column 17 digits where its tenant has 15](feed-ignores-float-digits-of-default.md) |
 | wrong | [A feed that resumed within a commit on an upgraded worker missed events](feed-resumed-across-upgrade-loses-rows.md) |
 | wrong | [A tenant's feed took another history for the one that it had read](feed-takes-another-history-for-its-own.md) |
 | wrong | [A feed's update can change a row's key, or join two different rows](feed-updates-across-keys.md) |
+| wrong | [Behind a gateway that drops a header, `paddock-fetch` answered a request that it never sent](fetch-answers-with-its-probe.md) |
+| wrong | [`paddock-fetch` dropped a URL's parameters, so `?at_txid=` read the present](fetch-drops-url-parameters-and-reads-the-present.md) |
 | wrong | [The Go client and the proxy took a gateway's error for "not applied"](gateway-error-taken-as-refusal.md) |
+| wrong | [Behind a gateway that drops unknown headers, a resend applied twice](gateway-that-drops-headers-applies-twice.md) |
+| wrong | [The Go client gave `$2::bigint` the first argument](go-client-swaps-parameters-with-casts.md) |
+| wrong | [`Tx.Commit`, called again after an unknown outcome, said that nothing was applied](go-commit-repeated-says-not-applied.md) |
+| wrong | [A PRAGMA of one `database/sql` transaction stayed on the pool's connection](go-pool-keeps-pragma-of-a-transaction.md) |
 | wrong | [The Go client's times sorted and compared wrongly, and some didn't come back](go-times.md) |
 | wrong | [A Commit inside Transact commits without the key, and the call reports a failure](go-transact-own-commit-applies-twice.md) |
+| wrong | [A Go transaction committed without a statement that couldn't be sent](go-transaction-commits-without-unsent-statement.md) |
+| wrong | [Inside a transaction, the Go client silently dropped a key, so the write applied twice](go-transaction-ignores-key-and-applies-twice.md) |
+| wrong, **open** | [A `regex` in a constraint of an imported Django file means something else](imported-django-regex-is-ascii.md) |
+| wrong | [JDBC's `executeUpdate` counts rows for an `UPDATE` that matched none](jdbc-counts-rows-that-no-update-changed.md) |
+| wrong | [JDBC says "Query does not return results" in place of `STREAM_EXPIRED`](jdbc-hides-stream-expired.md) |
+| wrong | [JDBC with `IMMEDIATE` can fail after it has committed](jdbc-immediate-fails-after-commit.md) |
+| wrong | [JDBC's "restore from" succeeds on a tenant, and restores nothing](jdbc-restore-succeeds-and-does-nothing.md) |
 | wrong | [`retryingFetch` took a gateway's `UNAVAILABLE` for "not applied"](js-believes-gateway.md) |
 | wrong | [A stopping server says "not run" to a fetch of a cursor whose batch has committed](late-fetch-says-committed-cursor-not-run.md) |
+| wrong | [The SQLite library passes over some of what a program asks](library-misses-small-differences.md) |
 | wrong | [The SQLite library opened the present for a name with a txid](library-takes-txid-for-lease.md) |
 | wrong, **client** | [The libsql package turns names that are also keywords into capitals](libsql-capitalises-column-names.md) |
 | wrong | [A neighbour's old file makes a tenant's feed delete rows that it still has](neighbours-old-file-makes-feed-delete-rows.md) |
+| wrong | [A nested `with_tenant` gives away its caller's open transaction](nested-with-tenant-commits-half-a-transaction.md) |
+| wrong | [After a failover, Eloquent's `get()` returns part of a large result with no error](php-fetchall-gives-half-a-result.md) |
 | wrong | [The proxy resent an admin call that had an `Idempotency-Key` and no body](proxy-resends-admin-call.md) |
+| wrong | [A write with `RETURNING` reports another statement's count of rows](python-rowcount-is-another-statements.md) |
+| wrong | [If a transaction's first statement can't be sent, the rest commits without it](refused-first-statement-lets-rest-commit.md) |
 | wrong | [The Go client didn't mark a RELEASE that may have committed as `ErrOutcomeUnknown`](release-unknown-unmarked.md) |
 | wrong, **client** | [On a libSQL replica, last_insert_rowid() is 0 after an insert](replica-last-insert-rowid-is-zero.md) |
 | wrong, **client** | [After a change of schema, a libSQL replica's first SELECT * has the old names](replica-names-columns-by-old-schema.md) |
@@ -1045,32 +1165,49 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [The shell keeps foreign keys off after a script's COMMIT](shell-keeps-keys-off-after-commit.md) |
 | wrong | [After a long dump, the shell ran the next transaction with foreign keys off](shell-takes-next-transaction-for-dump.md) |
 | wrong | [SQL with ?at_txid= answers with today's data](sql-ignores-at-txid.md) |
+| wrong | [A session whose `BEGIN` fails inside a nested transaction commits the rest](sqlalchemy-commits-rest-after-failed-begin.md) |
+| wrong | [After a failover at `COMMIT`, SQLAlchemy's connection commits each statement](sqlalchemy-retry-runs-outside-any-transaction.md) |
 | wrong | [A stopping server says "not run" after a call's own answer, or passes a dropped cursor for empty](stop-answers-a-call-twice.md) |
 | wrong | [A stopping server said that a cursor's committed batch was not run](stopped-socket-says-committed-cursor-not-run.md) |
+| wrong | [A full disk makes a streamed result give cipher text as a value](streamed-result-gives-cipher-text-on-full-disk.md) |
+| wrong | [A request for a tenant called `default` sends the application's own writes to that tenant](tenant-named-default-replaces-main-database.md) |
 | wrong | [Paddock's own clients run a cancelled transaction again, and commit it](transact-reruns-cancelled-transaction.md) |
 | wrong, **client** | [A Turso replica computes other values than its tenant](turso-replica-reads-otherwise.md) |
+| wrong | [`acme@1041` was the past in a command, and the writable present in a URL](txid-in-url-reads-the-present.md) |
+| wrong | [In a forked worker, the manual's `with_tenant` raises after each commit](with-tenant-fails-after-commit-in-forked-worker.md) |
 | leak | [One `retryingFetch` sent a cluster's token and SQL to another cluster, and from https to http](js-crosses-clusters.md) |
+| leak | [The SQLite library writes an encrypted tenant's rows to a temporary file in the clear](library-spools-encrypted-rows-in-the-clear.md) |
 | leak | [Bun and browsers were sent from https to http behind a local tunnel](loopback-tunnel-is-taken-for-http.md) |
 | outage | [Eight small requests in chunks left the proxy unable to retry large ones](chunked-requests-take-proxys-room.md) |
+| outage | [Ctrl-C while the `sqlite3` program prints rows hangs it](ctrl-c-deadlocks-the-sqlite3-program.md) |
 | outage | [With a cursor open, the Go client's transactions starve each other again](cursor-starves-transactions.md) |
 | outage | [With `MaxConns` 2, a call that is made while a cursor is open waits for ever](cursor-takes-last-connection.md) |
 | outage | [A request hangs for minutes on a dead connection to a healthy worker](dead-connection-hangs-proxy-request.md) |
+| outage | [One of Eloquent's migrations fails if it turns foreign keys off and empties a table](eloquent-migration-cannot-turn-keys-off.md) |
+| outage | [`useTenant` fails for good once a connection has ended inside a transaction](eloquent-use-tenant-fails-for-good.md) |
 | outage | [Change feeds took the connections of other calls, and kept a proxy from stopping](feeds-take-the-connections.md) |
 | outage | [retryingFetch never resent a large request that a gateway had swallowed](js-swallowed-request-is-never-resent.md) |
 | outage | [On Node 20, `sendTimeoutMs` never fired once garbage had been collected](js-timeout-never-fires.md) |
+| outage, **open** | [After one refused call, Knex fails every call](knex-fails-for-good-after-one-refusal.md) |
+| outage, **open** | [After a proxy's reload, Knex fails every call](knex-fails-for-good-after-proxy-reload.md) |
 | outage, **open** | [After a transaction is lost at its COMMIT, Knex fails its calls until its next transaction](knex-stays-in-transaction-after-failed-commit.md) |
 | outage | [A large view or a wide table stops a tenant's feed for good](large-view-stops-feed-for-good.md) |
 | outage, **client** | [A sync of libSQL doesn't end while its tenant is busy](libsql-sync-of-busy-tenant-never-ends.md) |
 | outage | [A long cursor hangs if its link drops only large packets](long-cursor-hangs-on-lossy-link.md) |
+| outage | [A nested `transaction()` spun for 30 s after a move, and the outer one wasn't run again](nested-transaction-helper-spins-and-fails.md) |
 | outage | [Slow SQL hangs when a proxy reaches the workers through nginx](nginx-passes-progress-and-slow-sql-hangs.md) |
 | outage | [Some notices came many minutes late](notices-left-to-a-resting-census.md) |
 | outage | [One worker's bad certificate failed requests that the others would have served](one-bad-certificate-fails-requests.md) |
 | outage | [One tenant whose opening was cut short stopped the census of all](one-unsettled-head-stops-the-census.md) |
 | outage | [A pooled connection kept a baton that no worker would take, and failed for good](pool-stuck-on-old-baton.md) |
+| outage | [`PRAGMA optimize` waits for a turn that its own process has](pragma-optimize-waits-for-own-process.md) |
 | outage | [The proxy gives 504 for an answer that is still arriving when it is due](proxy-gives-up-answer-that-is-arriving.md) |
 | outage | [The proxy keeps a replica's sync at a worker that is cut off](proxy-pins-replica-to-sick-worker.md) |
 | outage | [The proxy resends a cursor on a second dead connection](proxy-resends-on-another-dead-connection.md) |
 | outage | [The proxy waits without end for an answer that its link drops](proxy-waits-for-ever-for-stuck-answer.md) |
+| outage | [Python hangs if one thread reads `in_transaction` while another's query has a progress handler](python-deadlocks-on-in-transaction.md) |
+| outage | [Two Ruby processes freeze each other for 5 s, and lose transactions](ruby-processes-freeze-each-other.md) |
+| outage | [Two Ruby threads on one tenant freeze their process for 5 s, and lose their transactions](ruby-threads-freeze-and-lose-transactions.md) |
 | outage, **client** | [Old versions of @tursodatabase/serverless can't begin with a transaction](serverless-1-1-transactions-refused.md) |
 | outage, **open** | [A connection of @tursodatabase/serverless fails for good once its ROLLBACK is lost](serverless-connection-stuck-after-proxy-restart.md) |
 | outage | [After a failed SAVEPOINT script, a serverless connection refuses everything](serverless-savepoint-script-wedges-connection.md) |
@@ -1093,6 +1230,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [An HTTP/1.0 request for an export or a long cursor got a chunked body](http10-gets-chunks.md) |
 | refusal | [A gateway's echo of the stamp leaves a JavaScript client with a wrong clock refused for good](joined-stamps-break-js-clock.md) |
 | refusal | [A JavaScript feed fails on a URL that the SQL client takes](js-feed-refuses-clients-url.md) |
+| refusal | [Through `paddock-fetch`, a named or admin token couldn't read the past](js-fetch-cannot-read-the-past.md) |
 | refusal | [`retryingFetch` gave up a send that was still moving after 45 s, and repeated it](js-send-timeout.md) |
 | refusal | [The JavaScript `transaction` gives up while its server restarts](js-transaction-gives-up-on-restarting-server.md) |
 | refusal | [nginx closes an idle WebSocket just as its next call is sent](nginx-closes-idle-socket-under-next-call.md) |
@@ -1112,7 +1250,9 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A worker that was stopping answered a valid write with 400](stop-calls-valid-request-malformed.md) |
 | refusal, **open** | [A stop fails a WebSocket's call that is on its way](stop-fails-socket-call-on-its-way.md) |
 | refusal | [A busy WebSocket has calls fail when its server stops or reloads](stopping-server-fails-busy-socket.md) |
+| refusal | [A body of over 32 MiB got a reset in place of 413](too-large-body-gets-reset.md) |
 | refusal | [A keyed call with a time gets `KEY_REUSED` when the upgraded Go client repeats it](upgraded-client-respells-keyed-time.md) |
+| refusal | [Web pages couldn't call `/v1/execute`, `/v1/batch` or `POST /`](web-pages-cannot-call-v1-execute.md) |
 | minor | [An oversized chunk size may get its 400 only after a minute](bad-chunk-size-waits-a-minute.md) |
 | minor | [`retryingFetch` sends a slow query again after its event loop has stood still](blocked-event-loop-resends-query.md) |
 | minor | [A request waits past 10 s while a crowd leaves a silent worker](due-request-waits-behind-a-leaving-crowd.md) |
@@ -1135,16 +1275,21 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | Severity | Bug |
 |---|---|
 | loss | [A prune by release 0.5.0 deleted a snapshot that a legal hold keeps](earlier-prune-ignores-legal-hold.md) |
+| loss | [A fork that was made during `tenant key set` stayed under the earlier master key](fork-stays-under-retired-master-key.md) |
 | loss | [A group's rotation left keys under the earlier master key, and didn't say so](group-rotation-skips-own-keys.md) |
 | loss | [A worker that woke from a pause ran abandoned calls, over later ones](paused-worker-runs-abandoned-restore.md) |
+| loss | [A rotation just after an alias had moved left tenants under its earlier key](rotation-after-alias-update-keeps-earlier-key.md) |
 | loss | [A tenant's rotation during a cluster's restore left its forks under the earlier master key](rotation-during-restore-skips-forks.md) |
+| loss | [A second restore of many tenants went back to the first one's time](second-bulk-restore-goes-to-first-ones-time.md) |
 | loss | [A tenant's rotation left its forks and its old backups under the earlier master key](tenant-rotation-skips-forks-and-old-backups.md) |
 | wrong | [A cancelled request runs again if its writer fails before it has answered](cancel-dies-with-its-writer.md) |
 | wrong | [A write that is reported as cancelled commits](cancelled-write-commits.md) |
 | wrong | [A cancelled write is sent again, and commits](cancelled-write-is-resent-and-commits.md) |
 | wrong | [The status says that all is well while a worker's certificate for clients has expired](expired-certificate-looks-well.md) |
+| wrong | [A fix with `--into` resumed another cluster's run, and skipped tenants](fix-resumed-in-another-cluster-skips-tenants.md) |
 | wrong | [`node list` shows a full store as up, and the status counts workers in place of domains](full-store-is-listed-as-up.md) |
 | wrong | [The status says not redundant just after an ordinary move](moved-tenant-is-called-not-redundant.md) |
+| wrong | [The status said that no plain copy was left, while workers' logs had a purged tenant's rows](no-plain-copy-said-too-early.md) |
 | wrong | [During an outage, the dashboard shows old or invented figures as current](old-figures-shown-as-current.md) |
 | wrong | [After a power cut, the status says redundant while a tenant can't be served](redundant-after-power-loss.md) |
 | wrong | [The status says redundant while a tenant can't be served, once all but one of its dead workers are removed](redundant-after-removing-a-member.md) |
@@ -1156,6 +1301,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [The drain of a worker that was down got 409, and applied](refused-drain-applies.md) |
 | wrong | [The status calls a store misplaced after its group has its directories again](rejoined-store-stays-misplaced.md) |
 | wrong | [A restored cluster tagged a group at a time whose deleted tenants it lacked](restored-cluster-tags-a-partial-past.md) |
+| wrong | [A shred didn't name a store that had just died with the key](shred-silent-on-store-that-just-died.md) |
 | wrong | [`accept-loss --stores` says that no group was waiting, while one waits](slow-stores-seem-not-to-wait.md) |
 | wrong | [`status --redundant` and `status --wait 0s` succeed whatever the status is](status-gate-always-passes.md) |
 | wrong | [The status says "All is well" with a coordinator that has never come up](status-misses-absent-coordinator.md) |
@@ -1165,9 +1311,15 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [The status said that all was well while a migration was stuck](status-well-while-stuck.md) |
 | wrong | [The status says not redundant while a writer passes a claim that came to nothing](stray-claim-is-called-a-repair.md) |
 | wrong | [`migrate status` claims a sweep while a restore is unfinished](waiting-sweep-shows-as-running.md) |
+| leak | [`paddock query > out.csv` let a tenant's text run as a formula](query-writes-formulas-by-default.md) |
+| leak | [A worker that is listed as down creates plain tenants after `group encrypt` has succeeded](worker-that-missed-group-encrypt-stores-plain-rows.md) |
 | outage | [A node whose standard error is blocked stands still when a peer dies](blocked-stderr-stops-failover.md) |
 | outage | [`can-stop` said yes while the nodes that would stay were cut off from each other](can-stop-missed-cuts-between-those-who-stay.md) |
 | outage | [After a new package was installed, a crash upgraded one node](crash-upgrades-one-node.md) |
+| outage | [One damaged key's record stopped every rotation for good](damaged-key-record-stops-every-rotation.md) |
+| outage | [One dead connection to Vault kept cold tenants from waking for minutes](dead-connection-to-vault-strands-tenants.md) |
+| outage | [Disabling an alias's earlier key also closed the tenants under its present key](disabled-key-behind-alias-closes-other-tenants.md) |
+| outage | [A slow key store behind AWS KMS closed every open tenant](external-key-store-hiccup-closes-tenants.md) |
 | outage | [A node that had failed didn't exit while nobody read its log](failed-node-waits-for-its-log.md) |
 | outage | [After a slip, `paddock init` made a new cluster or secret, or advised deleting the id](init-misleads-after-a-slip.md) |
 | outage | [A worker's own cache takes its log's room, and then keeps it from starting](own-cache-fills-disk-for-good.md) |
@@ -1176,12 +1328,14 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [Restarting a proxy stops its application for 5 s, and loses a transaction](proxy-restart-strands-transaction.md) |
 | outage | [An upgrade from 0.2.0 by the manual fails requests, while the status says that all is well](rolling-upgrade-stops-tenants.md) |
 | outage | [A stopping worker cut off its direct clients' transactions, and so stopped their tenants for 7 s](stopping-worker-strands-transaction.md) |
+| outage | [A Vault Proxy that couldn't log in closed every open tenant](vault-proxy-without-login-closes-tenants.md) |
 | refusal | [`paddock dev` never started once its workers' and stores' directories were emptied](dev-takes-id-from-coordinator.md) |
 | refusal | [Without its `temp/` folder, a worker failed larger statements until it was restarted](lost-temp-folder-is-not-remade.md) |
 | refusal | [A stopping worker exits in the middle of a forwarded export](stopping-worker-cuts-forwarded-export.md) |
 | minor | [After an old copy of storage, `accept-loss --all` seemed to name every tenant that had gone back](accept-loss-names-only-waiting-tenants.md) |
 | minor | [`accept-loss` said that no tenant waited while its workers were starting](accept-loss-passes-over-starting-workers.md) |
 | minor | [The dashboard hides some of a tenant's troubles, and blames healthy workers](dashboard-says-what-is-false.md) |
+| minor, **open** | [The dashboard shows three false states](dashboard-shows-false-states.md) |
 | minor | [A drain of a dead worker never returned while the coordinators were down](drain-of-dead-worker-never-returns.md) |
 | minor | [With two zones drained, the manual's steps never ended, and the status gave wrong advice](drained-zones-leave-no-standbys.md) |
 | minor | [Half a first line made the log of `tenant restore` unusable](half-header-blocks-restore-log.md) |

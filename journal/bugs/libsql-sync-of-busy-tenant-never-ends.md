@@ -6,7 +6,7 @@ Severity: outage
 
 - Symptom: An embedded replica's `sync()`, or a write through it, fails after about 16 s, or behind a load balancer doesn't return
 - Trigger: It uses libSQL, and its tenant commits several times in each round trip
-- Remedy: Use `@tursodatabase/sync`, or no replica
+- Remedy: Use no replica, or one of `@tursodatabase/sync` that only reads
 
 The author of [embedded replicas](../embedded-replicas.md#speed) saw syncs of 2.2 s on one machine. An independent tester (a model) added 20 ms to each call. At 20 commits a second a sync took 75 ms,
 and at 200 it hadn't ended after 20 s. Turso's took 0.2 s at both rates. The client syncs after each write, so writes wait too.

@@ -6,7 +6,7 @@ Severity: wrong
 
 - Symptom: A replica's computed amount is a cent off, or a default reads `'1.1'` for `'1.10'`
 - Trigger: `@tursodatabase/sync` computes it with its own engine
-- Remedy: Store the value, or use a libSQL replica
+- Remedy: Store the value, or read it through an ordinary client
 
 **Found by** an independent tester (a model).
 
