@@ -2,12 +2,15 @@ package feed_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"strings"
 	"testing"
 
 	"paddock/api"
+	"paddock/internal/base/call"
 	"paddock/internal/worker/admit"
+	"paddock/internal/worker/feed"
 	"paddock/internal/worker/feed/rows"
 )
 
@@ -79,5 +82,40 @@ func TestFollowersSchemasCountAgainstTheirTenantsShare(t *testing.T) {
 		if follow(); served < 1 || served > most {
 			t.Errorf("%d bytes served %d followers of a schema of 2 MB at once", pool, served)
 		}
+	}
+}
+
+// A transcript notes the longest write.
+type transcript struct {
+	bytes.Buffer
+	longest int
+}
+
+func (g *transcript) Write(p []byte) (int, error) {
+	g.longest = max(g.longest, len(p))
+	return g.Buffer.Write(p)
+}
+
+func TestALongRowIsSentInParts(t *testing.T) {
+	t.Parallel()
+	r, text := newRig(t, nil), strings.Repeat("\x01é€😀<", 100_000)
+	r.exec("CREATE TABLE t(a, b)", "INSERT INTO t VALUES ('"+text+"', CAST('"+text+"' AS BLOB))")
+	var answer transcript
+	must(0, r.send(api.AfterSnapshot, &answer))
+	want := fmt.Appendf(nil, `"after":{"a":%s,"b":%s}}`+"\n", must(api.AppendValue(nil, text)), must(api.AppendValue(nil, []byte(text))))
+	if whole := bytes.Contains(answer.Bytes(), want); !whole || answer.longest > 256<<10 {
+		t.Errorf("the longest write had %d bytes, and the row came whole: %t", answer.longest, whole)
+	}
+
+	answer.Reset()
+	stream := must(r.feeds.Rows(t.Context(), "acme", call.Grant{Admin: true}, api.AfterSnapshot))
+	err := stream.Run(t.Context(), &answer, feed.Terms{InForce: func(context.Context) error {
+		if answer.Len() > 100_000 {
+			return api.Errorf(api.Unauthorized, "the token has ended")
+		}
+		return nil
+	}})
+	if api.CodeOf(err) != api.Unauthorized || bytes.Contains(answer.Bytes(), []byte(api.Unauthorized)) {
+		t.Errorf("a failure in the midst of an event gave %v, after %q", err, answer.Bytes()[answer.Len()-100:])
 	}
 }

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,8 +14,8 @@ import (
 	"paddock/internal/worker/pages/sqlitefile"
 )
 
-// flushBytes of events are sent together.
-const flushBytes = 32 << 10
+// flushBytes of events are sent together. An event is sent unfinished only once it has made that unfinishedBytes.
+const flushBytes, unfinishedBytes = 32 << 10, 64 << 10
 
 // Terms say how a caller wants a feed.
 type Terms struct {
@@ -38,7 +39,7 @@ func (t Terms) patience(began time.Time, sent bool) time.Duration {
 
 // A Stream is a feed that has been accepted. The caller calls one of its methods, once.
 type Stream interface {
-	// Run sends the feed. A failure other than w's becomes its last event.
+	// Run sends the feed. A failure other than w's becomes its last event, unless it comes in the midst of a long one.
 	Run(ctx context.Context, w io.Writer, terms Terms) error
 	Abandon()
 }
@@ -49,6 +50,8 @@ type output struct {
 	to      io.Writer
 	pending []byte
 	sent    int64
+	// unfinished says that what has been sent may end in the midst of an event.
+	unfinished bool
 }
 
 // begin returns the buffer to which an event's JSON is appended, for end.
@@ -91,6 +94,7 @@ func (o *output) flush(ctx context.Context) error {
 		return err
 	}
 	_, err := o.to.Write(o.pending)
+	o.unfinished = o.unfinished && (err != nil || !bytes.HasSuffix(o.pending, []byte("\n")))
 	if o.sent, o.pending = o.bytes(), o.pending[:0]; cap(o.pending) > 2*flushBytes {
 		o.pending = nil
 	}
@@ -99,8 +103,8 @@ func (o *output) flush(ctx context.Context) error {
 
 // finish tells the caller of a failure, if there was one, in place of whatever is unsent.
 func (o *output) finish(failure error) error {
-	if failure == nil {
-		return nil
+	if failure == nil || o.unfinished { // nothing can follow half an event, so its connection is cut
+		return failure
 	}
 	r := refusal(failure)
 	o.pending = o.pending[:0]

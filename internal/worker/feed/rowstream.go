@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// A long row is held before and after, each as a record, as values and as JSON.
+	// A long row is held before and after, each as a record and as values, which leave garbage.
 	rowCopies = 8
 )
 
@@ -122,10 +122,27 @@ func (s *rowStream) announce() {
 	s.begin = nil
 }
 
-func (s *rowStream) emit(e *rows.Event) error {
+// emit sends a long event in parts, since its JSON may be six times as large as its row.
+func (s *rowStream) emit(e *rows.Event) (err error) {
 	s.announce()
 	s.events++
-	s.out.end(appendEvent(s.out.begin(), e), "")
+	last := appendEvent(s.out.begin(), e, func(part []byte) []byte {
+		if len(part) < unfinishedBytes {
+			return part
+		}
+		if err == nil {
+			s.out.pending, s.out.unfinished = part, true
+			err = s.pause()
+		}
+		return part[:0]
+	})
+	if err != nil {
+		return err
+	}
+	s.out.end(last, "")
+	if s.out.unfinished { // so that a failure can't drop its end
+		return s.pause()
+	}
 	return s.pauseIfFull()
 }
 
