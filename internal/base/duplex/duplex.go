@@ -59,6 +59,7 @@ type Conn struct {
 	fresh    atomic.Bool // the writer hasn't been told of the queue
 	mu       sync.Mutex
 	queue    *[]byte   // nil while it is empty
+	room     int       // how much may be unsent
 	wanted   bool      // somebody has found no room
 	roomy    sync.Cond // there is room again, or the connection is closed
 	whenSent func()
@@ -68,7 +69,7 @@ type Conn struct {
 // New returns a connection that does nothing until [Conn.Start]. socket is the stream itself, or what lies beneath its TLS.
 // If that is nil, two goroutines drive the stream in place of the loop, as suits a library in somebody else's program.
 func New(stream io.ReadWriteCloser, socket *loop.Socket) *Conn {
-	c := &Conn{stream: stream, socket: socket, reach: MaxHeld}
+	c := &Conn{stream: stream, socket: socket, reach: MaxHeld, room: maxUnsent}
 	c.eased.L, c.roomy.L = &c.reading, &c.mu
 	if socket != nil {
 		c.offer, c.flush = socket.ReadAgain, loop.NewTask(c.write).Defer

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// maxUnsent is how much may wait to be sent before a connection is crowded.
+// maxUnsent is how much may wait to be sent before a connection is crowded, unless [Conn.CrowdAt] says less.
 const maxUnsent = 256 << 10
 
 var queues = sync.Pool{New: func() any { return new([]byte) }}
@@ -55,6 +55,9 @@ func (c *Conn) unsent() (n int) {
 	return n
 }
 
+// CrowdAt lowers how much may be unsent before the connection is crowded. It comes before [Conn.Start].
+func (c *Conn) CrowdAt(bytes int) { c.room = bytes }
+
 // Crowded says whether so much is unsent that the receiver should take no more. It is then asked again once there is room.
 func (c *Conn) Crowded() bool {
 	c.mu.Lock()
@@ -63,7 +66,7 @@ func (c *Conn) Crowded() bool {
 }
 
 func (c *Conn) crowded() bool {
-	crowded := c.unsent() > maxUnsent
+	crowded := c.unsent() > c.room
 	c.wanted = c.wanted || crowded
 	return crowded
 }

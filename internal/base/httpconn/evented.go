@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+	"golang.org/x/sync/semaphore"
 
 	"paddock/api"
 	"paddock/internal/base/duplex"
@@ -17,6 +18,16 @@ import (
 )
 
 // A connection is on the loop while its requests are plain, and once it is upgraded. For any other request it goes to fasthttp, and a goroutine.
+
+// No pool counts what a plain connection has copied from its answer, and a server has thousands. So each copies only
+// a little ahead of its client. A few at a time copy wider parts, which is quicker.
+const (
+	plainUnsent          = 4 << 10
+	narrowPart, widePart = 16 << 10, 256 << 10
+	wideAnswers          = 16
+)
+
+var wide = semaphore.NewWeighted(wideAnswers)
 
 // A tenancy is a connection's time on the loop.
 type tenancy struct {
@@ -62,6 +73,7 @@ type plainGuest struct {
 func (c *conn) newPlainGuest(d *duplex.Conn) duplex.Guest {
 	c.reads.Add(1)
 	d.ReadUpTo(maxHeader) // a body that isn't plain needs a claim on memory first
+	d.CrowdAt(plainUnsent)
 	return &plainGuest{conn: c, loop: d}
 }
 
@@ -126,8 +138,13 @@ func (g *plainGuest) Answer(a mux.Answer) {
 func (g *plainGuest) AnswerFrom(a mux.Answer, body io.Reader, length int64) {
 	g.endProgress()
 	last := g.leaving.Load()
-	part := make([]byte, min(length, 64<<10))
-	for head := appendPlainHead(nil, &a, length, last); (head != nil || length > 0) && g.loop.AwaitRoom(); head = nil {
+	size := int64(narrowPart)
+	if length > size && wide.TryAcquire(1) {
+		defer wide.Release(1)
+		size = widePart
+	}
+	part := make([]byte, min(length, size))
+	for head := appendPlainHead(nil, &a, length, last); g.loop.AwaitRoom() && (head != nil || length > 0); head = nil {
 		n, err := io.ReadFull(body, part[:min(length, int64(len(part)))])
 		if err != nil {
 			g.loop.Close(err)

@@ -2,16 +2,21 @@ package httpconn
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
 	"net/http/httptest"
 	"runtime"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/coder/websocket"
+
+	"paddock/internal/base/mux"
 )
 
 func TestAtItsLimitAServerMakesRoomAmongConnectionsOnTheLoop(t *testing.T) {
@@ -71,5 +76,36 @@ func TestANewConnectionNeedsNoGoroutine(t *testing.T) {
 	_, _ = io.WriteString(last, post("", ""))
 	if got, more := readAnswer(bufio.NewReader(last)), runtime.NumGoroutine()-before; got != "plain" || more > crowd/2 {
 		t.Errorf("the last got %q, and all have %d goroutines", got, more)
+	}
+}
+
+// An endless is an answer that notes how far its connection's copy was ever ahead of the kernel.
+type endless struct {
+	to          *plainGuest
+	read, ahead atomic.Int64
+}
+
+func (e *endless) Read(p []byte) (int, error) {
+	e.ahead.Store(max(e.ahead.Load(), int64(e.to.loop.Unsent()+len(p))))
+	e.read.Add(int64(len(p)))
+	return len(p), nil
+}
+
+// It takes all the wide parts, and so runs alone.
+func TestAConnectionOnTheLoopCopiesLittleOfAnUnreadAnswer(t *testing.T) {
+	if err := wide.Acquire(t.Context(), wideAnswers); err != nil {
+		t.Fatal(err)
+	}
+	defer wide.Release(wideAnswers)
+	answer, cut := new(endless), make(chan struct{})
+	dial(t, Config{Stall: time.Second, Start: func(_ context.Context, _ Peer, _ mux.Request[[]byte], to mux.Answerer) {
+		answer.to = to.(*plainGuest)
+		go func() {
+			to.AnswerFrom(mux.Answer{Status: http.StatusOK}, answer, 1<<40)
+			close(cut)
+		}()
+	}}, post("", ""))
+	if <-cut; answer.read.Load() == 0 || answer.ahead.Load() > 32<<10 {
+		t.Errorf("of %d bytes, the connection held %d", answer.read.Load(), answer.ahead.Load())
 	}
 }
