@@ -14,22 +14,21 @@ import (
 	"paddock/internal/base/hrana"
 )
 
-// A call for an adapter is held whole, and so is its answer. A proxy can't check its token first. So all the large ones share
+// A call for an adapter is held whole. A proxy can't check its token first. So all the large ones share
 // a budget of the process, which counts their bytes as they come. Another bounds what it takes to convert them.
 const (
-	maxAdaptedBody   = 4 << 20
-	adaptedPiece     = 32 << 10 // the first is outside the budget
-	adaptedBodyRoom  = 8 * maxAdaptedBody
-	conversionRoom   = 128 << 20
-	freeConversion   = 8 * adaptedPiece
-	adaptedReplyRoom = 64 << 20
+	maxAdaptedBody  = 4 << 20
+	adaptedPiece    = 32 << 10 // the first is outside the budget
+	adaptedBodyRoom = 8 * maxAdaptedBody
+	conversionRoom  = 128 << 20
+	freeConversion  = 8 * adaptedPiece
 )
 
 var errAdaptedFull = api.Errorf(api.Overloaded, "the server is holding too many large calls of this kind")
 
 var conversions = semaphore.NewWeighted(conversionRoom)
 
-var adaptedBodies, adaptedReplies = semaphore.NewWeighted(adaptedBodyRoom), semaphore.NewWeighted(adaptedReplyRoom)
+var adaptedBodies = semaphore.NewWeighted(adaptedBodyRoom)
 
 // adapterFor returns the adapter for the request's path and the path of its pipeline, if it has one.
 func adapterFor(x *fasthttp.RequestCtx) (_ *hrana.Adapter, pipeline string) {
@@ -67,10 +66,12 @@ func (s *Server) handleAdapted(x *fasthttp.RequestCtx, body *Body) error {
 		body.ahead, body.left = pipeline, 0
 	}
 	x.URI().SetPath(path)
+	var keeper Keeper
+	x.SetUserValue(keeperKey{}, &keeper)
 	if err := s.config.Handle(x, body); err != nil || x.Response.StatusCode() != http.StatusOK {
 		return err
 	}
-	return adaptAnswer(Context(x), x, adapter)
+	return adaptAnswer(x, adapter, keeper)
 }
 
 // convert returns a call's pipeline, and how much of the budget that holds.
@@ -122,47 +123,4 @@ func unreadable(err error) error {
 		return err
 	}
 	return api.Errorf(api.BadRequest, "the request's body can't be read: %v", err)
-}
-
-// adaptAnswer waits for its room, since the SQL has run.
-func adaptAnswer(ctx context.Context, x *fasthttp.RequestCtx, adapter *hrana.Adapter) error {
-	size := x.Response.Header.ContentLength()
-	if !x.Response.IsBodyStream() {
-		size = len(x.Response.Body())
-	}
-	kept := release(min(max(size-adaptedPiece, 0), adaptedReplyRoom))
-	var answer []byte
-	var failure *hrana.Failure
-	var err error
-	if kept > 0 {
-		if err = adaptedReplies.Acquire(ctx, int64(kept)); err != nil {
-			kept = 0
-		}
-	}
-	if err == nil {
-		answer, failure, err = adapter.Answer(x.Response.Body())
-	}
-	x.Response.ResetBody()
-	if err == nil && failure == nil {
-		x.SetBodyStream(ReadCloser(bytes.NewReader(answer), kept), len(answer)) // fasthttp closes it
-		return nil
-	}
-	_ = kept.Close()
-	if err != nil {
-		return api.Errorf(api.OutcomeUnknown, "the request may have been applied, but its answer can't be read: %v", err)
-	}
-	status, code := http.StatusBadRequest, api.Code(failure.Code)
-	if code == api.OutcomeUnknown {
-		status = code.Status()
-	}
-	WriteJSON(x, status, &api.Error{Code: code, ExtendedCode: api.Code(failure.Extended), Message: strings.TrimPrefix(failure.Message, failure.Code+": ")})
-	return nil
-}
-
-// A release gives back so many bytes of the room for answers.
-type release int
-
-func (r release) Close() error {
-	adaptedReplies.Release(int64(r))
-	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"paddock/api"
+	"paddock/internal/base/buffer"
 	"paddock/internal/base/fsutil"
 	"paddock/internal/base/hrana"
 	"paddock/internal/clients/delivery"
@@ -71,6 +72,18 @@ func (a *answers) spool(tenant delivery.TenantKey, bytes int64) bool {
 	}
 	a.inUse.Store(len(a.spooled) > 0)
 	return true
+}
+
+// keep holds an answer that is whole already.
+func (a *answers) keep(tenant delivery.TenantKey, answer []byte) (io.ReadCloser, error) {
+	t := &tail{answers: a, tenant: tenant}
+	for piece := range buffer.Pieces(answer) {
+		_, _ = t.Write(piece)
+	}
+	if t.dropped {
+		return nil, errDropped
+	}
+	return t.after(nil), nil
 }
 
 // A tail is all of an answer but its beginning. It implements [delivery.Tail].

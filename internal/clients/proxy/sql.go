@@ -70,6 +70,9 @@ func (p *Proxy) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, tag tra
 	if reply.Status == http.StatusOK {
 		reply = p.rebase(x, target, reply, &e.rest)
 	}
+	if tenant := e.rest.tenant; reply.Stream != nil {
+		httpconn.KeepWith(x, httpconn.Keeper{Tenant: fmt.Sprint(tenant), Keep: func(b []byte) (io.ReadCloser, error) { return p.answers.keep(tenant, b) }})
+	}
 	httpconn.WriteHead(x, &reply.Answer)
 	writeBody(x, reply)
 	if !e.Lent {

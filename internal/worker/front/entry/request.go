@@ -182,12 +182,14 @@ func (p *Reply) Borrows() bool { return p.request.Borrow }
 func (p *Reply) Long() bool { return p.Rest == nil && len(p.Body) > freeAnswer }
 
 // Keep returns a long body for as long as it travels, in place of Body. It may wait for the disk.
-func (p *Reply) Keep() io.ReadCloser {
-	owner := p.request.Tenant
+func (p *Reply) Keep() io.ReadCloser { return p.request.entry.KeepAnswer(p.Owner(), p.Body) }
+
+// Owner returns the tenant in whose share its body counts.
+func (p *Reply) Owner() string {
 	if p.request.refused { // anyone can get such an answer in any tenant's name
-		owner = ""
+		return ""
 	}
-	return p.request.entry.keepAnswer(owner, p.Body)
+	return p.request.Tenant
 }
 
 // Release is the reply's last use. What Keep has returned stays valid, and so does an answer that has a rest or is over [AnswerRoom].

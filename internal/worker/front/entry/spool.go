@@ -254,8 +254,8 @@ func releaseAnswer(answer []byte) {
 	}
 }
 
-// keepAnswer keeps an answer over freeAnswer for as long as it travels. The caller may use it no more.
-func (e *Entry) keepAnswer(tenant string, answer []byte) io.ReadCloser {
+// KeepAnswer keeps an answer over freeAnswer for as long as it travels. The caller may use it no more.
+func (e *Entry) KeepAnswer(tenant string, answer []byte) io.ReadCloser {
 	if claim := e.SmallAnswers.Claim(tenant); claim.Share(int64(cap(answer))) == nil {
 		return &heldAnswer{bytes.NewReader(answer), answer, claim}
 	}

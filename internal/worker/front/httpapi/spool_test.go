@@ -160,3 +160,31 @@ func TestSmallBodiesThatWaitHoldNoMoreThanTheirPool(t *testing.T) {
 		t.Errorf("got %d %s", got.status, got.body)
 	}
 }
+
+func TestUnreadAnswersOfAnAdapterHoldUpNoOther(t *testing.T) {
+	result := `"` + strings.Repeat("x", 24<<20) + `"`
+	r := newRig(t, func(context.Context, *call.Request) (call.Answer, error) {
+		return call.Answer{Body: []byte(`{"results":[{"response":{"result":` + result + `}}]}`)}, nil
+	}, func(c *Config) { c.Spool = admit.NewPool("disk", 1<<30) })
+	ask := func(tenant string) net.Conn {
+		c, err := net.Dial("tcp", r.addr)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { c.Close() })
+		_ = c.SetDeadline(time.Now().Add(time.Minute))
+		fmt.Fprintf(c, "POST /db/%s/v1/execute HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: 11\r\n\r\n{\"stmt\":{}}", tenant, token.Admin(secret))
+		return c
+	}
+	for i := range 3 {
+		if _, err := ask("slow").Read(make([]byte, 1)); err != nil {
+			t.Fatalf("behind %d unread answers: %v", i, err)
+		}
+	}
+	if used := r.Spool.Used(); used < 3*int64(len(result)) {
+		t.Errorf("the unread answers count as %d bytes", used)
+	}
+	if got := r.finish(ask("other")); got.body != `{"result":`+result+`}` {
+		t.Errorf("another tenant got %d %.100q", got.status, got.body)
+	}
+}

@@ -77,7 +77,8 @@ func (s *Server) writeSQLAnswer(x *fasthttp.RequestCtx, target httpconn.Target, 
 	head, body, tail := s.Site.Rebase(x, target, whole)
 	if reply.Long() {
 		s.writeAnswer(x, api.ContentJSON, a)
-		kept := reply.Keep()
+		kept, owner := reply.Keep(), reply.Owner()
+		httpconn.KeepWith(x, httpconn.Keeper{Tenant: owner, Keep: func(b []byte) (io.ReadCloser, error) { return s.SQL.KeepAnswer(owner, b), nil }})
 		if head != nil {
 			_, _ = io.CopyN(io.Discard, kept, int64(len(whole)-len(body))) // if it fails, so will the rest
 		}
