@@ -71,7 +71,13 @@ type position struct {
 	amendments map[string]int
 }
 
+// maxPosition is several times as long as one that names every group.
+const maxPosition = 64 << 10
+
 func parsePosition(text string) (p position, _ error) {
+	if len(text) > maxPosition {
+		return p, api.Errorf(api.BadRequest, "a query can't go on after a text of %d bytes: give what the interrupted query said", len(text))
+	}
 	name, counts, counted := strings.Cut(text, "@")
 	valid := name == "" || lease.ValidName(name)
 	if p.after = name; counted {

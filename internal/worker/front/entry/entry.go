@@ -56,12 +56,14 @@ type Entry struct {
 	metrics             *metrics
 	underWay, rollBacks atomic.Int64
 	uploads             atomic.Int64
+	documents           *admit.Pool // apart from Bodies, so that an operator's calls and tenants' never wait for each other
 	vouched             *hint.Cache[holders, time.Time]
 }
 
 // New returns an entry, and registers its metrics.
 func New(cfg Config) *Entry {
 	e := &Entry{Config: cfg, metrics: newMetrics(cfg.Metrics), vouched: hint.New[holders, time.Time](1 << 12)}
+	e.documents = admit.NewPool("memory for large administrative calls", documentMemory)
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "paddock_http_shared_calls", Help: "SQL requests under way on the Go client's shared connections.",
 	}, func() float64 { return float64(e.underWay.Load()) })

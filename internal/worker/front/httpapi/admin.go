@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
-	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -14,10 +13,10 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"paddock/api"
-	"paddock/internal/base/call"
 	"paddock/internal/base/httpconn"
 	"paddock/internal/cluster/token"
 	"paddock/internal/worker/front/audit"
+	"paddock/internal/worker/front/entry"
 )
 
 const maxAdminBody = 2 << 20 // a migration is the largest
@@ -32,6 +31,7 @@ type bodyHandler handler
 // request's body, which may be a whole database.
 type exchange struct {
 	x      *fasthttp.RequestCtx
+	entry  *entry.Entry
 	header http.Header
 	body   []byte // the request's JSON, for the audit log. None of them holds a secret.
 	begun  audit.Call
@@ -56,7 +56,7 @@ func (s *Server) serveOther(x *fasthttp.RequestCtx, body *httpconn.Body) error {
 	for name, value := range x.Request.Header.All() {
 		r.Header.Add(string(name), string(value))
 	}
-	w := &exchange{x: x, header: http.Header{}}
+	w := &exchange{x: x, entry: s.SQL, header: http.Header{}}
 	s.mux.ServeHTTP(w, r)
 	for name := range w.header {
 		x.Response.Header.Set(name, w.header.Get(name))
@@ -70,14 +70,16 @@ func (w *exchange) decode(r *http.Request, into any) error {
 	return w.decodeUpTo(r, into, maxAdminBody)
 }
 
-func (w *exchange) decodeUpTo(r *http.Request, into any, limit int) error {
-	body, err := io.ReadAll(io.LimitReader(r.Body, int64(limit)+1))
+func (w *exchange) decodeUpTo(r *http.Request, into any, limit int64) error {
+	document, err := w.entry.ReadDocument(r.Context(), r.Body, limit)
 	if err != nil {
-		return call.Unreadable(err)
+		return err
 	}
-	if len(body) > limit {
-		return api.Errorf(api.TooLarge, "the body is over the limit of %d bytes", limit)
-	}
+	defer document.Memory.Release()
+	return w.unmarshal(document.Text, into)
+}
+
+func (w *exchange) unmarshal(body []byte, into any) error {
 	w.body = trimJSON(body)
 	if len(w.body) == 0 {
 		return nil

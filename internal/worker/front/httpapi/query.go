@@ -39,7 +39,11 @@ func (s *Server) queryRoutes() {
 
 // serveQuery decodes the request into body, which is all or a part of fix.
 func (s *Server) serveQuery(w *exchange, r *http.Request, fix *api.Fix, body any, begin func(context.Context) (*query.Run, error)) error {
-	err := w.decodeUpTo(r, body, maxQueryBody)
+	document, err := s.SQL.ReadDocument(r.Context(), r.Body, maxQueryBody)
+	defer document.Memory.Release() // by when the query counts among those that run
+	if err == nil {
+		err = w.unmarshal(document.Text, body)
+	}
 	if w.body = withoutValues(*fix); err != nil {
 		return err
 	}
@@ -70,6 +74,14 @@ func (s *Server) serveQuery(w *exchange, r *http.Request, fix *api.Fix, body any
 func withoutValues(fix api.Fix) []byte {
 	if more := len(fix.Tenants) - auditedNames; more > 0 {
 		fix.Tenants = append(slices.Clone(fix.Tenants[:auditedNames]), fmt.Sprintf("and %d more", more))
+	}
+	fix.Tenants = slices.Clone(fix.Tenants)
+	texts := []*string{&fix.Group, &fix.Prefix, &fix.Key, &fix.After, &fix.AtTag}
+	for i := range fix.Tenants {
+		texts = append(texts, &fix.Tenants[i])
+	}
+	for _, text := range texts { // none has been checked yet
+		*text = (*text)[:min(len(*text), audit.MaxDetail)]
 	}
 	text, _ := json.Marshal(struct { // of plain fields
 		api.Selector

@@ -40,7 +40,7 @@ func TestSQLIsJudgedBeforeItRuns(t *testing.T) {
 		{"SELECT $2, $1", 2, "write ?2", "no statement"},
 		{".tables\n", 0, "shell's command", "shell's command"},
 		{"DELETE FROM t \x00 WHERE 0", 0, "not UTF-8", "not UTF-8"},
-		{"SELECT '" + strings.Repeat("x", maxBytes) + "'", 0, "TOO_LARGE", "no statement"},
+		{"SELECT '" + strings.Repeat("x", maxBytes) + "'", 0, "TOO_LARGE", "TOO_LARGE"},
 	} {
 		check := func(err error, want string) {
 			if (err == nil) != (want == none) || err != nil && !strings.Contains(err.Error(), want) {
