@@ -96,6 +96,9 @@ func (d *Database) ListMemory(l *prefetch.List) {
 func (d *Database) SetLimits(limits Limits) {
 	limits = limits.WithDefaults()
 	limits.MemoryBytes = min(limits.MemoryBytes, cmp.Or(d.engine.cfg.StatementMemory, limits.MemoryBytes))
+	if most := d.engine.cfg.StatementMemory; most > 0 { // an answer is built whole, and copied as it grows
+		limits.ResultBytes = min(limits.ResultBytes, max(most, Limits{}.WithDefaults().ResultBytes))
+	}
 	// Only a lowered limit gives deletions more room, and not what they have themselves added to the file.
 	switch old, size := d.limits.Load(), d.pages.Size(); {
 	case old == nil && size/2 > limits.DatabaseBytes, old != nil && limits.DatabaseBytes < old.DatabaseBytes:
