@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -253,11 +254,15 @@ func (r *Records) update(ctx context.Context, check func(storage.State) error, c
 		// A claim with no publish would keep readers from settling the old head, so a refused change
 		// publishes that again.
 		refusal = change(record)
-		if record.noteEndings(keys, &r.node.clock); refusal != nil {
-			record, _ = readRecord(head)
-		}
+		record.noteEndings(keys, &r.node.clock)
 		record.Version = uint64(n)
-		head.Settings = encode(record)
+		changed := encode(record)
+		if refusal = cmp.Or(refusal, checkGrowth(len(head.Settings), len(changed))); refusal != nil {
+			record, _ = readRecord(head)
+			record.Version = uint64(n)
+			changed = encode(record)
+		}
+		head.Settings = changed
 		return head, nil
 	})
 	if err == nil {

@@ -26,6 +26,9 @@ var (
 // MaxFile is the largest file, in bytes.
 const MaxFile = 64 << 20
 
+// MaxHead is the most bytes that a head's manifest and settings may have. Only the cluster record comes near it.
+const MaxHead = 16 << 20
+
 // State is all that storage keeps about a name, files aside.
 type State struct {
 	Promised lease.Number // the highest number claimed

@@ -22,7 +22,6 @@ const (
 	protocolFormat = 1
 	weightedFormat = 2 // of a call about files that has a stay or a map to go by
 	maxName        = 120
-	maxHead        = 4 << 20
 )
 
 // An op is one kind of call to a store. Any of them may be repeated, at any store of the group.
@@ -147,8 +146,8 @@ func (q *request) check() error {
 		return wire.ErrMalformed
 	case q.name == "" || len(q.name) > maxName || strings.ContainsFunc(q.name, foreign):
 		return fmt.Errorf("name %q is not 1 to %d of a-z, 0-9, '-', '_' and '.'", q.name, maxName)
-	case len(head.Manifest)+len(head.Settings) > maxHead:
-		return fmt.Errorf("the head of %s is over the limit of %d bytes", q.name, maxHead)
+	case len(head.Manifest)+len(head.Settings) > storage.MaxHead:
+		return fmt.Errorf("the head of %s is over the limit of %d bytes", q.name, storage.MaxHead)
 	}
 	for _, file := range q.files {
 		if err := storage.CheckFile(file, len(q.data)); err != nil {

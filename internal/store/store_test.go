@@ -11,6 +11,7 @@ import (
 
 	"paddock/internal/base/lease"
 	"paddock/internal/base/peer/peertest"
+	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/storage"
 	"paddock/internal/storage/storagetest"
 	"paddock/internal/store/disk"
@@ -243,5 +244,25 @@ func TestATrialUploadIsSentWholeAndLeavesNothing(t *testing.T) {
 	must(t, r.TryUpload(t.Context(), "t", data))
 	if state, err := r.Read(t.Context(), "t"); err != nil || state.Promised != 0 || state.Head.Exists() {
 		t.Errorf("it has left %+v: %v", state.Head.Version, err)
+	}
+}
+
+func TestAHeadMayHaveAllThatTheClusterRecordNeeds(t *testing.T) {
+	devtest.Long(t)
+	r, settings := newRig(t, first), storagetest.Bytes(storage.MaxHead)
+	s := r.Client
+	_, err := storage.Update(t.Context(), s, storage.RecordName, func(_ lease.Number, head lease.Head) (lease.Head, error) {
+		head.Settings = settings
+		return head, nil
+	})
+	storagetest.Must(t, err)
+	r.wipe(first[0])
+	r.awaitUp()
+	r.stop(first[1])
+	if state, err := s.Read(t.Context(), storage.RecordName); err != nil || !bytes.Equal(state.Head.Settings, settings) {
+		t.Errorf("read %d bytes: %v", len(state.Head.Settings), err)
+	}
+	for _, err := range storage.Scan(t.Context(), s, "") {
+		storagetest.Must(t, err)
 	}
 }

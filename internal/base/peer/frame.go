@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// MaxMessage is the largest one-way message, in bytes.
-	MaxMessage = 8 << 20
+	// MaxMessage is the largest one-way message, in bytes. Stores send each other the largest head in one, behind a page of others.
+	MaxMessage = 20 << 20
 	// MaxBody is the largest body of a call.
 	MaxBody = 256 << 20
 	// MaxReply is the largest reply that [Transport.Call] collects. No tenant's memory holds a larger answer.

@@ -59,7 +59,7 @@ func (t *Tenants) PlaceHold(ctx context.Context, name string, how api.PlaceLegal
 			return api.Errorf(api.TooLarge, "the cluster has %d legal holds, which is the limit", maxHolds)
 		}
 		r.PlaceHold(hold)
-		return nil
+		return r.CheckRoomForHold()
 	}); err != nil {
 		return hold, err
 	}

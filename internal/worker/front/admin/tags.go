@@ -265,7 +265,7 @@ func (t *Tenants) CreateGroupTag(ctx context.Context, groupName, name string, ho
 			return api.Errorf(api.TooLarge, "the group has %d tags, which is the limit", tags.MaxTags)
 		}
 		r.AddTag(group, tag)
-		return t.checkWhole(r, group, tag.Time)
+		return cmp.Or(t.checkWhole(r, group, tag.Time), r.CheckRoom())
 	}); err != nil {
 		return api.Tag{}, err
 	}

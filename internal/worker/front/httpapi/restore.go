@@ -9,7 +9,7 @@ import (
 
 const (
 	// maxRebuild has room for the largest cluster record, whose migrations are in base64.
-	maxRebuild = 16 << 20
+	maxRebuild = 24 << 20
 
 	rebuildRoute = "PUT /v1/backup/restores/{id}"
 	// restoreProgressRoute is polled, and gives out no tenant's data.

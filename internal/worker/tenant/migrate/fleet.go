@@ -145,6 +145,9 @@ func (f *Fleet) store(ctx context.Context, edit func(*Plan) error) (plan *Plan, 
 		plan.date(before, f.Clock.Now())
 		plan.Revision++
 		plan.storeIn(r)
+		if len(plan.Steps) > len(before) { // a pause, or the mending of a migration, can't wait for room
+			return cmp.Or(plan.check(), checkRoom(r), r.CheckRoom())
+		}
 		return cmp.Or(plan.check(), checkRoom(r))
 	})
 	return plan, err

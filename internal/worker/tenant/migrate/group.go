@@ -94,7 +94,7 @@ func (p *Plan) storeIn(r *cluster.Record) {
 	r.Groups[p.Group] = encode(p)
 }
 
-// checkRoom keeps the cluster record within what storage takes for a head.
+// checkRoom keeps the plans within their part of the cluster record.
 func checkRoom(r *cluster.Record) error {
 	if len(r.Groups) > maxGroups {
 		return api.Errorf(api.TooLarge, "a cluster can have %d groups beside the default one", maxGroups)
@@ -232,7 +232,7 @@ func (f *Fleet) CreateGroup(ctx context.Context, name string, how api.CreateGrou
 		}
 		(&Plan{Group: group, Revision: r.SpentRevision + 1}).storeIn(r)
 		r.NoteNewGroup(group)
-		return checkRoom(r)
+		return cmp.Or(checkRoom(r), r.CheckRoom())
 	})
 	if err != nil {
 		return api.Group{}, err
