@@ -17,8 +17,8 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [replication](#replication) | 17 | 3 | 1 | 21 | 3 | 7 | 3 |
 | [storage](#storage) | 27 | 7 | 10 | 45 | 6 | 12 | 3 |
 | [cluster](#cluster) | 6 | 4 | 0 | 33 | 1 | 4 | 2 |
-| [access](#access) | 2 | 5 | 49 | 7 | 9 | 7 | 1 |
-| [overload](#overload) | 0 | 0 | 0 | 35 | 11 | 7 | 2 |
+| [access](#access) | 2 | 5 | 49 | 7 | 10 | 7 | 1 |
+| [overload](#overload) | 0 | 0 | 0 | 40 | 11 | 7 | 2 |
 | [clients](#clients) | 54 | 64 | 3 | 37 | 38 | 16 | 26 |
 | [operations](#operations) | 8 | 29 | 2 | 16 | 3 | 17 | 1 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 11 | 0 |
@@ -979,6 +979,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [Running `restore-cluster` again ends the tokens that applications are using](restore-rerun-ends-kept-tokens.md) |
 | outage | [Changes of schema could take 400 MB of a worker's memory while storage was down](schema-events-fill-memory.md) |
 | refusal | [Idle connections keep the proxy from resending large requests](announced-bodies-take-the-proxys-room.md) |
+| refusal | [The cluster record filled up, and the admin token couldn't be rotated](full-record-stops-holds-and-rotation.md) |
 | refusal | [A cursor on a tag ended with its first token, though that was renewed](past-cursor-ignores-renewed-token.md) |
 | refusal | [A provider's token from just after its tenant was refused for good](providers-new-token-refused-in-same-second.md) |
 | refusal | [A long query's cursor ends with the token that a second `hello` has renewed](read-cursor-ends-despite-renewed-token.md) |
@@ -1005,6 +1006,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A tenant's cursors wait for each other for two minutes, and its reads are refused](cursors-wait-for-each-other.md) |
 | outage | [A request of many describes has no time limit, and can't be cancelled](describes-ignore-time-limit.md) |
 | outage | [A short SELECT of text with control characters takes a worker past `--memory`, and can fail over its neighbours](escaped-text-passes-memory.md) |
+| outage | [One feed of one long text took a worker of 512 MB to 1.2 GB](feed-of-escaped-text-passes-memory.md) |
 | outage | [One tenant's feeds take a worker to four times its memory](feeds-of-nested-views-pass-memory.md) |
 | outage | [Followers of a large schema take a worker past its memory](followers-schemas-pass-memory.md) |
 | outage | [A worker that forwards cursors to slow clients passes `--memory`](forwarded-cursors-pass-memory.md) |
@@ -1015,6 +1017,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [Large answers that are kept for a resend can fill the memory for transactions](held-answers-refuse-transactions.md) |
 | outage | [A flood for tenants that seemed asleep or were opening went around the gate](held-floods-skip-the-gate.md) |
 | outage | [A proxy that lags leaves its shared connections, and so goes on lagging](lagging-proxy-leaves-shared-connections.md) |
+| outage | [With `result_bytes` raised, one answer took a worker to twice its `--memory`](large-answer-takes-worker-past-its-memory.md) |
 | outage | [One batch within `request_bytes` takes a worker far past `--memory`](large-batch-passes-memory.md) |
 | outage | [One long `ALTER TABLE` takes a worker to three times its `--memory`](long-alter-takes-gigabytes.md) |
 | outage | [A long statement can still wait for over 10 s](long-statement-waits-past-the-bound.md) |
@@ -1024,11 +1027,14 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [Through the proxy, requests to an overloaded cluster wait for over 10 s](overloaded-proxy-passes-bound.md) |
 | outage | [On a busy worker, a tenant's own short queries keep its long statement from ever running](own-queries-starve-long-statement.md) |
 | outage | [While storage is down, receipts fill the writer's heap past `--memory`, and then its successor's](receipts-pass-memory.md) |
+| outage | [Refusing three oversized queries took a worker of 512 MB to 1.2 GB](refused-query-takes-gigabytes.md) |
 | outage | [Requests queue without their ranks](requests-queue-without-ranks.md) |
 | outage | [On saturated links, requests wait for over 10 s](saturated-links-pass-bound.md) |
 | outage | [A few slow cursors of large rows hold up other tenants' large requests](slow-cursors-stall-neighbours.md) |
 | outage | [On a slow disk, a resend waits while other answers are erased](slow-disk-delays-resends.md) |
 | outage | [An export that is read slowly stops its tenant's commits, and its neighbours'](slow-export-stops-commits.md) |
+| outage | [One tenant's slow readers held up other tenants' answers](slow-reader-holds-other-tenants-answers.md) |
+| outage | [Slow readers took a worker of 512 MB to 940 MB](slow-readers-take-twice-memory.md) |
 | outage | [Seven calls of 4 MB, with no valid token, took a worker of 512 MB to 1.2 GB](small-calls-take-three-times-memory.md) |
 | outage | [One tenant's sort fills its worker's disk, and the worker exits](sort-fills-disk-worker-exits.md) |
 | outage | [A spared cursor that is read slowly keeps long reports from ending](spared-cursor-starves-reports.md) |
