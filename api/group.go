@@ -25,6 +25,8 @@ type CreateGroup struct {
 // A GroupList answers GET /v1/groups. The default group comes first.
 type GroupList struct {
 	Groups []Group `json:"groups"`
+	// DeletedWithTags names the deleted groups whose tags are still kept.
+	DeletedWithTags []string `json:"deleted_with_tags,omitempty"`
 }
 
 // A TenantFilter is the part of the query of GET /v1/tenants that chooses tenants. An empty field lets all through.

@@ -49,7 +49,7 @@ func concurrentText(cmd *cobra.Command, c *client.Client, own, ofGroup api.Limit
 	}
 	switch settings, err := c.Settings(cmd.Context()); {
 	case err != nil:
-		return "default"
+		return "as the cluster's setting, which couldn't be read"
 	case allConcurrent(settings):
 		return "true (the cluster's)"
 	}

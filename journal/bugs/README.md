@@ -20,7 +20,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [access](#access) | 2 | 5 | 49 | 7 | 10 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 40 | 11 | 7 | 2 |
 | [clients](#clients) | 54 | 64 | 3 | 37 | 38 | 16 | 26 |
-| [operations](#operations) | 8 | 29 | 2 | 16 | 3 | 17 | 1 |
+| [operations](#operations) | 8 | 29 | 2 | 16 | 3 | 17 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 11 | 0 |
 
 ## sql
@@ -1341,7 +1341,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [After an old copy of storage, `accept-loss --all` seemed to name every tenant that had gone back](accept-loss-names-only-waiting-tenants.md) |
 | minor | [`accept-loss` said that no tenant waited while its workers were starting](accept-loss-passes-over-starting-workers.md) |
 | minor | [The dashboard hides some of a tenant's troubles, and blames healthy workers](dashboard-says-what-is-false.md) |
-| minor, **open** | [The dashboard shows three false states](dashboard-shows-false-states.md) |
+| minor | [The dashboard showed false states](dashboard-shows-false-states.md) |
 | minor | [A drain of a dead worker never returned while the coordinators were down](drain-of-dead-worker-never-returns.md) |
 | minor | [With two zones drained, the manual's steps never ended, and the status gave wrong advice](drained-zones-leave-no-standbys.md) |
 | minor | [Half a first line made the log of `tenant restore` unusable](half-header-blocks-restore-log.md) |

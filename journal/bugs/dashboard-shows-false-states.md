@@ -1,11 +1,18 @@
-# The dashboard shows three false states
+# The dashboard showed false states
 
-Status: open
+Status: fixed
 Area: operations
 Severity: minor
 
-- Symptom: The dashboard drops a deleted group's tags, calls a name shredded whose later tenant can be undeleted, and says only "Not redundant" while tenants can't be reached
-- Trigger: A group is deleted, a shredded name is used and deleted again, or a whole group of stores is down
-- Remedy: Use `paddock tag list --group`, `paddock tenant deleted` and `paddock status`
+**Found** in a trial of the dashboard by an independent tester (a model).
 
-**Found** in a trial of the dashboard by an independent tester (a model). With a `tenants` token, it and the command also show default limits where the cluster has `concurrent on`. None has been traced.
+| It showed | Cause | Fix |
+|---|---|---|
+| No tag of a deleted group among those that end soon | It asked for the tags of the groups that exist | The list of groups names the deleted ones that have tags |
+| "Shredded" for a name whose later, plain tenant could be undeleted | The server looked only at the name's keys | It also looks for a deleted tenant. The name's page lists those |
+| Only "Not redundant" while a group of stores served nothing | The status named the stores that were down, and advised empty directories even then | It says what the group's tenants can't do, and asks for the stores' own directories |
+| Default limits to a token that may not read the cluster's `concurrent on` | The page and the command took a refusal for "off" | Both say that the setting couldn't be read |
+
+A name's page finds its deleted tenants only among the first thousand.
+
+**Tests** `TestDashboardOfTagsKeysAndStores` and `TestStatus`.

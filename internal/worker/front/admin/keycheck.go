@@ -20,6 +20,9 @@ func (t *Tenants) CheckKey(ctx context.Context, name string) (api.KeyCheck, erro
 	if api.CodeOf(err) == api.TenantNotFound {
 		records, unread := t.keysOf(ctx, name)
 		if at := shreddedAt(records); unread == nil && !at.IsZero() {
+			if kept, unread := t.kept(ctx, name); unread != nil || len(kept) > 0 { // a later, plain tenant, which can be brought back
+				return api.KeyCheck{}, cmp.Or(unread, err)
+			}
 			converted := slices.ContainsFunc(records, func(r keys.Record) bool { return r.Converted })
 			return api.KeyCheck{TenantKey: api.TenantKey{Tenant: name}, State: api.KeyShredded, ShreddedAt: at, PlainBefore: converted}, nil
 		}

@@ -192,19 +192,14 @@ func (s survey) judgeStorage(f *findings) {
 	if s.unlisted != nil && s.storage == nil {
 		f.risk("Try again. If it lasts, check the first group of stores.", "The stores couldn't be checked (%v).", s.unlisted)
 	}
-	var down, catchingUp []string
+	var catchingUp []string
 	explained := s.judgeStoresInNeed(f)
 	for _, node := range s.stores {
-		switch {
-		case node.State == api.NodeDown:
-			down = append(down, node.Name)
-		case behind(node, s.stores, s.view) && !explained[node.Name]:
+		if node.State != api.NodeDown && behind(node, s.stores, s.view) && !explained[node.Name] {
 			catchingUp = append(catchingUp, fmt.Sprintf("%s (%s)", node.Name, node.Detail))
 		}
 	}
-	if len(down) > 0 {
-		f.risk("Start each again, or start a replacement under the same name with an empty directory.", "Stores that are down: %s.", names(down))
-	}
+	s.judgeStoresDown(f)
 	if len(catchingUp) > 0 {
 		f.risk("Wait. A store catches up by itself, once all the others of its group are running.", "Stores that are catching up: %s.", names(catchingUp))
 	}

@@ -24,7 +24,7 @@ func (s survey) judgeStoresInNeed(f *findings) (explained map[string]bool) {
 	}
 	for _, group := range slices.Sorted(maps.Keys(waiting)) {
 		harm := "serves nothing"
-		if voting.Bears(storeNames(slices.DeleteFunc(slices.Clone(s.stores), func(node store.NodeStatus) bool { return node.Group != group })), waiting[group]) {
+		if voting.Bears(s.storesOf(group), waiting[group]) {
 			harm = "has none to spare"
 		}
 		f.risk("Start them on their own directories: check the mounts. If those are gone for good, "+
@@ -35,6 +35,24 @@ func (s survey) judgeStoresInNeed(f *findings) (explained map[string]bool) {
 		explained[node.Name] = node.Remedy != "" || waiting[node.Group] != nil
 	}
 	return explained
+}
+
+func (s survey) storesOf(group int) []string {
+	return storeNames(slices.DeleteFunc(slices.Clone(s.stores), func(node store.NodeStatus) bool { return node.Group != group }))
+}
+
+// judgeStoresDown names the stores that are down, and says if a group can't serve without them.
+func (s survey) judgeStoresDown(f *findings) {
+	down := slices.DeleteFunc(slices.Clone(s.stores), func(node store.NodeStatus) bool { return node.State != api.NodeDown })
+	if len(down) == 0 {
+		return
+	}
+	if slices.ContainsFunc(down, func(node store.NodeStatus) bool { return !voting.Bears(s.storesOf(node.Group), storeNames(down)) }) {
+		f.risk("Start each again, on its own directory.",
+			"Stores that are down: %s. A group has too few left, so its tenants can't open, fail over or read what isn't cached.", names(storeNames(down)))
+	} else {
+		f.risk("Start each again, or start a replacement under the same name with an empty directory.", "Stores that are down: %s.", names(storeNames(down)))
+	}
 }
 
 func (f *Fleet) acceptLossOfStores(ctx context.Context, which api.AcceptLoss) (accepted api.AcceptedLoss, err error) {

@@ -199,6 +199,11 @@ func (f *Fleet) Groups(ctx context.Context) (list api.GroupList, _ error) {
 	for _, plan := range Plans(r) {
 		list.Groups = append(list.Groups, plan.describe())
 	}
+	for _, name := range slices.Sorted(maps.Keys(r.Tags)) {
+		if len(r.Tags[name]) > 0 && !slices.ContainsFunc(list.Groups, func(g api.Group) bool { return g.Name == GroupName(name) }) {
+			list.DeletedWithTags = append(list.DeletedWithTags, name)
+		}
+	}
 	return list, nil
 }
 

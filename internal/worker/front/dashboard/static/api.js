@@ -137,6 +137,12 @@ export const getSettings = () => get("settings");
 /** @returns {Promise<Group[]>} */
 export const getGroups = async () => (await get("groups")).groups;
 
+/** The names of the groups that may have tags, deleted ones too. @returns {Promise<string[]>} */
+export async function getTaggedGroups() {
+  const { groups, deleted_with_tags = [] } = await get("groups");
+  return [...groups.map((/** @type {Group} */ group) => group.name), ...deleted_with_tags];
+}
+
 /** @type {(name: string) => Promise<Tenant>} */
 export const getTenant = (name) => get(pathOf("tenants", name));
 

@@ -10,7 +10,7 @@ export function groupPage(name) {
   return {
     root,
     async refresh() {
-      const ifAllowed = getSettings().catch(() => ({}));
+      const ifAllowed = getSettings().catch(() => undefined);
       const [group, encryption, retention, tags, settings] = await Promise.all([getGroup(name), getEncryption(name), getRetention(name), getTags("groups", name), ifAllowed]);
       const stuck = group.stuck ? caution(`Migrations that have failed on some tenants, which may refuse writes: ${group.stuck.join(", ")}.`) : "";
       show(

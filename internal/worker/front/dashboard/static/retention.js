@@ -1,4 +1,4 @@
-import { getDeleted, getGroups, getLegalHolds, getTags } from "./api.js";
+import { getDeleted, getLegalHolds, getTaggedGroups, getTags } from "./api.js";
 import { badge, bytes, card, caution, endsSoon, groupLink, h, hint, isSoon, moment, prose, shortTable, show, spaced, tenantLink } from "./dom.js";
 
 /**
@@ -66,10 +66,10 @@ const holdsTable = (holds) =>
   );
 
 /** @type {(deleted: DeletedTenant[], held: Set<string>) => HTMLElement[]} */
-const deletedTable = (deleted, held) =>
+export const deletedTable = (deleted, held) =>
   shortTable(
     [
-      { title: "Tenant", cell: ({ name, only_tags }) => (only_tags || held.has(name) ? tenantLink(name) : name) },
+      { title: "Tenant", cell: ({ name }) => tenantLink(name) },
       { title: "Deleted", cell: (tenant) => moment(tenant.deleted_at) },
       { title: "Kept until", cell: (tenant) => (tenant.only_tags ? "only its tags are left" : held.has(tenant.name) ? badge("legal hold", "calm") : moment(tenant.kept_until)) },
       { title: "Size", numeric: true, cell: (tenant) => bytes(tenant.size_bytes) },
@@ -85,7 +85,7 @@ export function retentionPage() {
   return {
     root,
     async refresh() {
-      const ofGroups = getGroups().then((groups) => Promise.all(groups.map(({ name }) => getTags("groups", name))));
+      const ofGroups = getTaggedGroups().then((groups) => Promise.all(groups.map((name) => getTags("groups", name))));
       const [tags, holds, deleted] = await Promise.all([ofGroups, getLegalHolds(), getDeleted()]);
       const held = new Set(holds.map((hold) => hold.tenant));
       show(

@@ -1,8 +1,8 @@
-import { checkKey, forgetAnswers, getActivity, getGroups, getHandovers, getLegalHolds, getSettings, getTags, getTenant, ifForbidden, refusal, Refusal } from "./api.js";
+import { checkKey, forgetAnswers, getActivity, getDeleted, getGroups, getHandovers, getLegalHolds, getSettings, getTags, getTenant, ifForbidden, refusal, Refusal } from "./api.js";
 import { badge, bytes, card, cardOf, caution, groupLink, h, hint, moment, number, show, spaced, table, tile, whyNot } from "./dom.js";
 import { keyAlarm, keyDetails, shredDetails } from "./encryption.js";
 import { limitsTable } from "./limits.js";
-import { holdNotice, tagsTable } from "./retention.js";
+import { deletedTable, holdNotice, tagsTable } from "./retention.js";
 import { badges } from "./tenants.js";
 
 /** @import {KeyCheck, Tenant} from "./api.js" */
@@ -46,12 +46,18 @@ function heading(tenant, key) {
 
 /** What is left of a name that has no tenant. @param {string} name */
 async function remains(name) {
-  const [key, tags, holds] = await Promise.all([checkKey(name).catch(refusal), getTags("tenants", name).catch(refusal), getLegalHolds().catch(refusal)]);
+  const [key, tags, holds, deleted] = await Promise.all([checkKey(name).catch(refusal), getTags("tenants", name).catch(refusal), getLegalHolds().catch(refusal), getDeleted().catch(refusal)]);
+  const kept = deleted instanceof Refusal ? [] : deleted.tenants.filter((tenant) => tenant.name === name);
   const isNone = (/** @type {unknown} */ answer) => answer instanceof Refusal && answer.status === 404;
   const held = holds instanceof Refusal ? undefined : holds.find(({ tenant }) => tenant === name);
   const hold = holds instanceof Refusal ? whyNot(holds) : held && holdNotice(held);
   const hasTags = tags instanceof Refusal ? !isNone(tags) : tags.length > 0;
-  return [hold, !isNone(key) && cardOf("Encryption", key, shredDetails), hasTags && cardOf("Tags", tags, (all) => tagsTable(all, held !== undefined))].filter((part) => part instanceof Node);
+  return [
+    hold,
+    kept.length > 0 && card("Deleted tenants", ...deletedTable(kept, new Set(held && [name]))),
+    !isNone(key) && cardOf("Encryption", key, shredDetails),
+    hasTags && cardOf("Tags", tags, (all) => tagsTable(all, held !== undefined)),
+  ].filter((part) => part instanceof Node);
 }
 
 /** @type {(name: string) => import("./dom.js").Page} */
@@ -81,7 +87,7 @@ export function tenantPage(name) {
     async refresh() {
       // The rest is still worth seeing when its writer is silent.
       const cards = getActivity(name).then(activityCards, (/** @type {Error} */ error) => [card("Running", hint(error.message))]);
-      const ifAllowed = getSettings().catch(() => ({}));
+      const ifAllowed = getSettings().catch(() => undefined);
       const asked = await Promise.all([getTenant(name), getHandovers(name), cards, getGroups().catch(ifForbidden([])), ifAllowed]).catch(ifGone);
       if (!asked) return;
       const [tenant, handovers, activity, groups, settings] = asked;

@@ -242,8 +242,8 @@ test("a tenant that is deleted leaves its page", async (t) => {
   await page.goto(`${url}/dashboard/#/tenant/doomed`);
   await page.getByText("Recent handovers").waitFor();
   await admin("DELETE", "tenants/doomed");
-  await page.getByRole("alert").getByText("no tenant").waitFor();
-  assert.equal(await page.locator("main .badge").count(), 0);
+  await page.getByRole("heading", { name: "Deleted tenants" }).waitFor();
+  assert.deepEqual(await page.locator("main .badge").allInnerTexts(), ["no such tenant"]);
 });
 
 test("a token for tenants gets their list, until it is revoked", async (t) => {

@@ -108,6 +108,7 @@ test("a group is called encrypted only once no plain copy is left", async (t) =>
 test("a key that is denied or out of reach shows on its tenant's page, and in the status once it is missed", async (t) => {
   const page = await visit(t, "tenant/denied", await namedToken("keeper", "tenants", "monitor"));
   await page.locator("h1").getByText("key denied").waitFor();
+  await hasRow(card(page, "Limits"), /^concurrent as the cluster's setting/);
   await page.getByText(/closes within a minute: the key of denied .*DisabledException/).waitFor();
   await go(page, "tenant/cut-off");
   await page.locator("h1").getByText("key unavailable").waitFor();
@@ -133,6 +134,21 @@ test("a shredded tenant is shown as shredded, and a purged one isn't", async (t)
   await admin("POST", "tenants/ann/shred");
   await page.getByText("Every key that this name has had is destroyed").waitFor();
   assert.deepEqual(await page.locator("main .badge").allInnerTexts(), ["no such tenant", "shredded"]);
+
+  await admin("PUT", "tenants/ann");
+  await admin("DELETE", "tenants/ann");
+  await page.reload();
+  await hasRow(card(page, "Deleted tenants"), /^ann /);
+  assert.deepEqual(await page.locator("main .badge").allInnerTexts(), ["no such tenant"]);
+});
+
+test("a deleted group's tags are listed among those that end soon", async (t) => {
+  await admin("PUT", "groups/closed");
+  await admin("PUT", "groups/closed/tags/last", { keep_s: 3 * day + 3600 });
+  await admin("DELETE", "groups/closed");
+  const page = await visit(t, "tenants");
+  await page.getByRole("link", { name: "Retention" }).click();
+  await hasRow(card(page, "Ending within a week"), /^The tag last of closed .* ends in 3 days/);
 });
 
 test("named tokens and issuers are listed with their rights", async (t) => {
