@@ -12,7 +12,7 @@ Severity: leak
 
 **Fix.** A limited token's statements are compiled apart, in `core/conflicts.go`. Their policy isn't passed to triggers, and each instruction that would delete a row behind a `DELETE` trigger's back becomes a refusal. That covers a table's own `ON CONFLICT REPLACE` too. A statement that both kinds of token send is prepared once for each.
 
-Looking for other ways found one more. `SET rowid = 2` changed an `INTEGER PRIMARY KEY` without firing its `UPDATE OF` trigger. Such a token's change now gets the column's own name.
+Looking for other ways found one more. `SET rowid = 2` changed an `INTEGER PRIMARY KEY` without firing its `UPDATE OF` trigger. For such a token, [all of a rowid's names count as one](update-of-rowid-trigger-no-longer-fires.md).
 
 Two simpler ways were rejected. Refusing at compile time would have failed every `INSERT OR IGNORE` on a table with a trail, as Django sends it, and every `REPLACE` that replaces nothing. Firing the triggers would silently count a row twice in a schema that already makes up for `REPLACE`.
 

@@ -138,3 +138,50 @@ func TestAQueryWithAQuotedStringRunsAgainAsItFirstDid(t *testing.T) {
 		s.want(`COMMIT`, "")
 	}
 }
+
+func TestALimitedTokensNullGetsNoDefaultBehindABeforeTrigger(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), `
+		CREATE TABLE entries(id INTEGER PRIMARY KEY, state NOT NULL DEFAULT 'draft', cents NOT NULL ON CONFLICT REPLACE DEFAULT 0);
+		CREATE TABLE trailed(state NOT NULL DEFAULT 'draft'); CREATE TABLE trail(state);
+		INSERT INTO entries VALUES (1, 'posted', 100);
+		CREATE TRIGGER a BEFORE UPDATE ON entries WHEN new.state <> 'posted' OR new.cents <> old.cents BEGIN SELECT RAISE(ABORT, 'posted'); END;
+		CREATE TRIGGER b BEFORE INSERT ON entries WHEN new.cents <= 0 BEGIN SELECT RAISE(ABORT, 'no amount'); END;
+		CREATE TRIGGER c AFTER INSERT ON trailed BEGIN INSERT INTO trail VALUES (new.state); END`)
+	full, limited := tn.stream(), &stream{tn: tn, rights: rights.NoSchema}
+	for _, sql := range []string{
+		`UPDATE OR REPLACE entries SET state = NULL`, `UPDATE entries SET cents = NULL`,
+		`REPLACE INTO entries VALUES (2, 'posted', NULL)`, `INSERT INTO entries VALUES (2, 'posted', 1), (3, 'posted', NULL) RETURNING id`,
+	} {
+		full.script("BEGIN IMMEDIATE;" + sql + "; ROLLBACK")
+		limited.script("BEGIN IMMEDIATE").want(sql, "SQLITE_CONSTRAINT")
+		limited.script("COMMIT").want(`SELECT * FROM entries`, "1,posted,100")
+	}
+	limited.script(`REPLACE INTO entries(id, cents) VALUES (2, 5); REPLACE INTO trailed VALUES (NULL) RETURNING state`)
+	limited.want(`SELECT * FROM entries, trail WHERE id = 2`, "2,draft,5,draft")
+}
+
+func TestALimitedTokensUpsertMayHaveASubqueryWithALimit(t *testing.T) {
+	t.Parallel()
+	s := &stream{tn: newTenant(t, newEngine(t), guardedSchema), rights: rights.NoSchema}
+	s.script(`INSERT INTO drafts VALUES (2, 50), (3, 20);
+		REPLACE INTO numbered VALUES (1, 9, 9) ON CONFLICT (id) DO UPDATE SET cents = (SELECT cents FROM drafts ORDER BY cents LIMIT 1)`)
+	s.want(`SELECT cents FROM numbered WHERE id = 1`, "20")
+}
+
+func TestATriggerOnAKeyFiresForALimitedTokenUnderEachOfItsNames(t *testing.T) {
+	t.Parallel()
+	for definition, names := range map[string][]string{
+		"id INTEGER PRIMARY KEY": {"id", "rowid", "OID", "_rowid_"}, "id": {"rowid", "OID", "_rowid_"},
+	} {
+		for _, watched := range names {
+			tn := newTenant(t, newEngine(t), `CREATE TABLE t(memo, `+definition+`); INSERT INTO t(memo) VALUES (''); CREATE TABLE trail(old, new);
+				CREATE TRIGGER moved AFTER UPDATE OF `+watched+` ON t BEGIN INSERT INTO trail VALUES (old.rowid, new.rowid); END`)
+			s := &stream{tn: tn, rights: rights.NoSchema}
+			for _, set := range names {
+				s.script(`UPDATE t SET memo = 'paid'; DELETE FROM trail; UPDATE t SET rowid = 1; DELETE FROM trail; UPDATE t SET ` + set + ` = 2; UPDATE t SET memo = ''`)
+				s.want(`SELECT * FROM trail`, "1,2")
+			}
+		}
+	}
+}

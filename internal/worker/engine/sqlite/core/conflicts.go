@@ -2,8 +2,9 @@ package core
 
 import "fmt"
 
-// A statement's policy on conflicts gets around triggers in two ways. It overrides the policies of their own writes, and
-// REPLACE deletes a row without firing them. Neither holds for a sender who may not change the schema, and nor does a third way: see findTriggers.
+// A statement's policy on conflicts gets around triggers in three ways. It overrides the policies of their own writes, REPLACE deletes
+// a row without firing them, and it replaces a NULL that they have judged. None holds for a sender who may not change the schema,
+// and nor does a fourth way: see firesOn.
 
 // SQLite's numbers for the policies.
 const (
@@ -39,7 +40,8 @@ func (m *machine) barSilentDeletions(parse, table, first int32) {
 	stmt := m.get32(parse + parseStmt)
 	op := func(i int32) []byte { return m.bytes(m.get32(stmt+stmtOps)+i*opSize, opSize) }
 	for i, end := first, m.get32(stmt+stmtOpCount); i < end; i++ {
-		if op(i)[0] != opDelete || op(i)[opP2]&p5Updates != 0 { // an upsert's own UPDATE has that flag here
+		// An upsert's own UPDATE has that flag here, and its subqueries delete from sorters, which are no tables.
+		if op(i)[0] != opDelete || op(i)[opP4Type] != p4Table || op(i)[opP2]&p5Updates != 0 {
 			continue
 		}
 		m._sqlite3BeginWriteOperation(parse, 1, 0) // the row's keys are gone by then, which must be undone
@@ -54,20 +56,39 @@ func (m *machine) barSilentDeletions(parse, table, first int32) {
 	}
 }
 
-// findTriggers comes before an UPDATE's changes are looked at. A trigger on UPDATE OF goes by their names, and would miss
-// an INTEGER PRIMARY KEY that is set as rowid. So a limited sender's change gets the column's own name.
-func (m *machine) findTriggers(parse, table, event, changes, timing int32) int32 {
-	const itemName = firstItem + 4
-	key := int32(int16(m.get16(table + tableKey)))
-	for i := int32(0); changes != 0 && key >= 0 && i < m.get32(changes) && m.compilesLimited(); i++ {
-		at := changes + itemName + i<<4
-		if name := m.get32(at); name == 0 || m._sqlite3IsRowid(name) == 0 || m._sqlite3ColumnIndex(table, name) >= 0 {
-			continue
-		}
-		if own := m._sqlite3DbStrDup(m.db, m.get32(m.get32(table+tableColumns)+key*columnSize)); own != 0 { // or the compilation fails
-			m._sqlite3DbFree(m.db, m.get32(at))
-			m.set32(at, own)
-		}
+// policyForNull returns the one for a NULL in a NOT NULL column. REPLACE would store the default, which no BEFORE trigger has seen.
+func (m *machine) policyForNull(parse, table, oldRow, onConflict int32) int32 {
+	const before = 1 // TRIGGER_BEFORE
+	if onConflict != orReplace || !m.compilesLimited() {
+		return onConflict
 	}
-	return m._sqlite3TriggersExist(parse, table, event, changes, timing)
+	event, timing := int32(insertToken), m.allocate(4)
+	defer m.Xsqlite3_free(timing)
+	if oldRow != 0 {
+		event = updateToken
+	}
+	if m._sqlite3TriggersExist(parse, table, event, 0, timing) == 0 || m.get32(timing)&before == 0 {
+		return orReplace
+	}
+	return orAbort
+}
+
+// firesOn says whether a trigger on UPDATE OF some columns does so for some changes. SQLite goes by their names, of which a rowid has up to four.
+func (m *machine) firesOn(table, columns, changes int32) int32 {
+	const firstName, nameSize = 4, 4                  // of an IdList
+	const firstChange, changeSize = firstItem + 4, 16 // the name of each
+	hasRowID := func(list, first, size int32) bool {
+		for i := range m.get32(list) {
+			name := m.get32(list + first + i*size)
+			if name == 0 {
+				continue
+			}
+			if column := m._sqlite3ColumnIndex(table, name); column < 0 && m._sqlite3IsRowid(name) != 0 || column >= 0 && column == int32(int16(m.get16(table+tableKey))) {
+				return true
+			}
+		}
+		return false
+	}
+	return bit(m._checkColumnOverlap(columns, changes) != 0 ||
+		m.compilesLimited() && hasRowID(columns, firstName, nameSize) && hasRowID(changes, firstChange, changeSize))
 }

@@ -213,6 +213,8 @@ const (
 	// VdbeFrame and Trigger
 	frameTrigger   = 24  // token
 	deleteToken    = 129 // the event of one
+	insertToken    = 128 // another
+	updateToken    = 130 // another
 	triggerReturns = 10
 	triggerNext    = 36
 	triggerName    = 0

@@ -82,7 +82,6 @@ var hooks = map[string]string{
 
 	"_sqlite3AuthRead":                 "authorizeColumn",
 	"_getRowTrigger":                   "compileTrigger",
-	"_sqlite3TriggersExist":            "findTriggers",
 	"_sqlite3FkCheck":                  "checkKeys",
 	"_sqlite3GenerateConstraintChecks": "checkConstraints",
 	"_sqlite3VtabMakeWritable":         "writeVirtualTable",
@@ -193,6 +192,12 @@ var patches = []patch{
 	{"_analyzeAggregate", "@_sqlite3ExprCanReturnSubtype", "mayHaveSubtype("},
 	// Where an aggregate's ORDER BY is found to be its argument.
 	{"_analyzeAggregate", "load32(_+8); _ := @_sqlite3ExprCompare", "compareOrderToArgument("},
+	// Where a trigger's columns are compared with an UPDATE's, and where a NOT NULL has its policy.
+	{"_sqlite3TriggersExist", "@var _ int32; _ := load32(v1+56)", "table := v1"},
+	{"_sqlite3TriggersExist", "@_checkColumnOverlap", "firesOn(table, "},
+	{"_sqlite3TriggerColmask", "@_checkColumnOverlap", "firesOn(v5, "},
+	{"_sqlite3CodeRowTrigger", "@_checkColumnOverlap", "firesOn(v5, "},
+	{"_sqlite3GenerateConstraintChecks", "$policy = _; @if $policy == 5 { if _ == 0 { _ := load16", "$policy = m.policyForNull(v0, v1, v6, $policy)"},
 	// A SELECT that is a step of a trigger.
 	{"_getRowTrigger", "@_sqlite3Select", "codeSelectStep("},
 	// Where the check of a unique key is copied, to run again after the triggers of a REPLACE.

@@ -128,6 +128,8 @@ var witnesses = []witness{
 	{"_sqlite3CompleteInsertion", "_sqlite3VdbeAddOp4Int(_, $opIdxInsert, _, _, _, _); _ := load32"},
 	{"_sqlite3GenerateRowDelete", "_sqlite3GenerateRowIndexDelete(v0, v1, v3, v4, 0, v10); _ = _sqlite3VdbeAddOp3(_, $opDelete"},
 	{"_sqlite3GenerateRowDelete", "_sqlite3CodeRowTrigger(v0, v2, $deleteToken, 0, 1"},
+	{"_sqlite3Insert", "_sqlite3TriggersExist(v0, _, $insertToken, 0"},
+	{"_sqlite3Update", "_sqlite3TriggersExist(v0, _, $updateToken, v2"},
 	{"_sqlite3NotPureFunc", "load32(v0+$callStmt) ... load32(v0+$callOp) ... if _ != $opPureFunc ... load32(v0+$callFunction); _ := load32(_+32)"},
 	{"_sqlite3ExprCodeGetColumnOfTable", "store32(v0+$parseSelfTable, v2+1)"},
 	{"_sqlite3ExprCodeGetColumnOfTable", "load16(v1+$tableKey)"},
