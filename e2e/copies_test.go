@@ -2,13 +2,18 @@ package e2e
 
 import (
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/ncruces/go-sqlite3"
 
 	"paddock/internal/deploy/devcluster"
 )
@@ -103,4 +108,79 @@ func TestADumpKeepsItsTenantsRounding(t *testing.T) {
 	term.Prints("", "tenant create empty")
 	term.With(dump).Fails("amounts could change", "shell empty")
 	term.With(strings.Replace(dump, "15 digits", "16 digits", 1)).Fails("unknown", "tenant import later -")
+}
+
+func TestADumpTakesEverySoundGeneratedColumn(t *testing.T) {
+	t.Parallel()
+	term := startQuerySite(t, devcluster.Config{}).operator()
+	dump := "PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\n"
+	var tables []string
+	for _, expression := range []string{`a`, `a * 1000003`, `a / 7.0`, `a || ''`, `"A" || "-" || "upper"("it's")`, `json_array(a)`, `t = 'X'`, `n < '9'`, `CAST(a AS BLOB)`, `rid`} {
+		table := "t" + strconv.Itoa(len(tables))
+		dump += "CREATE TABLE " + table + "(rid INTEGER PRIMARY KEY, a, t TEXT COLLATE NOCASE DEFAULT 'x', n INT DEFAULT 10"
+		for i, kind := range []string{"", "TEXT", "REAL", "INTEGER", "NUMERIC", "TEXT COLLATE RTRIM"} {
+			dump += fmt.Sprintf(", g%d %s AS (%s) STORED", i, kind, expression)
+		}
+		dump += ");\nINSERT INTO " + table + "(a) VALUES (9007199254740993), ('9007199254740993'), (1.5), (2.0), (-0.0), (1e300), (' 7 '), ('0x10'), ('x'), (NULL);\n"
+		tables = append(tables, table)
+	}
+	term.With(dump+"COMMIT;\n").Prints("", "tenant import acme -")
+	for _, table := range tables {
+		term.With(term.Prints("", "shell acme", ".dump "+table)).Prints("", "tenant import copy-"+table+" -")
+		query := "SELECT quote(g0), quote(g1), quote(g2), quote(g3), quote(g4), quote(g5) FROM " + table
+		if got, want := term.Prints("", "shell copy-"+table, query), term.Prints("", "shell acme", query); got != want {
+			t.Errorf("%s has %s, want %s", table, got, want)
+		}
+	}
+}
+
+func TestAnotherProgramsDumpSaysHowItRoundsIfThatChangesAValue(t *testing.T) {
+	t.Parallel()
+	term := startQuerySite(t, devcluster.Config{}).operator()
+	for _, kind := range []string{"stored", "virtual"} {
+		dump := "BEGIN;\nCREATE TABLE invoices(net REAL, vat AS (round(net * 0.19, 2)) " + kind + ");\nINSERT INTO invoices VALUES(14.5);\nCOMMIT;\n"
+		term.With(strings.Replace(dump, "14.5", "14", 1)).Prints("", "tenant import alike-"+kind+" -")
+		term.With(dump).Fails(`"vat".*PRAGMA paddock_dialect`, "tenant import "+kind+" -")
+		for vat, dialect := range map[string]string{"276": "15 digits, rounds near halves", "275": "17 digits"} {
+			term.With("PRAGMA paddock_dialect='"+dialect+"';\n"+dump).Prints("", "tenant import "+kind+vat+" -")
+			term.Prints("^"+vat, "shell "+kind+vat, "SELECT round(vat * 100) FROM invoices")
+		}
+	}
+}
+
+func TestAReplicasFileVouchesForNoMigrationAndKeepsItsDialect(t *testing.T) {
+	t.Parallel()
+	s := startQuerySite(t, devcluster.Config{})
+	term := s.operator()
+	s.admin("POST /v1/migrations", entriesMigration).is(http.StatusCreated)
+	term.Prints("", "tenant create acme")
+	term.Prints("", "tenant fork acme trial --branch")
+	term.Prints("", "shell trial", "INSERT INTO entries VALUES (7); "+centsUpdate)
+	both := s.replicas(s.url(), s.token("trial", withChanges)).do("open", "sync").read("SELECT amount FROM entries", "700").do("close")
+	s.admin("POST /v1/migrations", `{"name": "2_cents", "sql": "`+centsUpdate+`"}`).is(http.StatusCreated)
+	for _, replica := range both {
+		whole := filepath.Join(t.TempDir(), "copy.db")
+		for _, part := range []string{"", "-wal"} { // Turso keeps its own file locked
+			if content, err := os.ReadFile(replica.Path + part); err == nil {
+				s.must(os.WriteFile(whole+".raw"+part, content, 0o600))
+			}
+		}
+		conn, err := sqlite3.Open(whole + ".raw")
+		s.must(err)
+		s.must(errors.Join(conn.Exec("VACUUM INTO '"+whole+"'"), conn.Close()))
+		content, err := os.ReadFile(whole)
+		s.must(err)
+		binary.BigEndian.PutUint32(content[96:], 3_040_001) // as if an older SQLite had made the copy
+		s.must(os.WriteFile(whole, content, 0o600))
+		term.Fails("--has NAME", "tenant import "+replica.Client, whole)
+		term.Prints("", "tenant import --has 2_cents "+replica.Client, whole)
+		term.Prints(`^700\|0\.14285714285714285\n$`, "shell "+replica.Client, "SELECT amount, (1 / 7.0) || '' FROM entries")
+		_ = os.Remove(whole)
+		term.Prints("", "tenant export "+replica.Client, whole)
+		term.Prints("", "tenant import again-"+replica.Client, whole)
+		conn, err = sqlite3.Open(whole)
+		s.must(err)
+		s.must(errors.Join(conn.Exec("PRAGMA journal_mode = WAL"), conn.Close())) // as an earlier release's replica is, with no mark
+		term.Fails("--has NAME", "tenant import earlier", whole)
+	}
 }

@@ -54,7 +54,7 @@ func TestAToolThatGoesOnAfterTheSwitchMakesNoMigrationRunTwice(t *testing.T) {
 		tokens[name] = s.create(name, "")
 		s.sql(tokens[name], "CREATE TABLE __drizzle_migrations AS SELECT 'of an earlier file' hash").gives("")
 	}
-	cli.With("CREATE TABLE t AS SELECT 7 x").Prints("", "migrate add - --name 0001_table --has none")
+	cli.With("-- paddock: not for __drizzle_migrations\nCREATE TABLE t AS SELECT 7 x").Prints("", "migrate add - --name 0001_table --has none")
 	for name, sql := range ran {
 		if sql != "" {
 			s.sql(tokens[name], sql, fmt.Sprintf("INSERT INTO __drizzle_migrations VALUES ('%x')", sha256.Sum256([]byte(sql)))).gives("")

@@ -21,7 +21,17 @@ func TestAMigrationIsRecordedForTheFrameworkThatCouldRunItAgain(t *testing.T) {
 			"schema_migrations", "CREATE TABLE ar_internal_metadata(key); CREATE TABLE schema_migrations AS SELECT '20270101' version",
 			"INSERT INTO schema_migrations VALUES ('20270102')",
 		},
-		"laravel": {"migrations", "CREATE TABLE migrations AS SELECT 'a' migration, 1 batch", "INSERT INTO migrations VALUES ('b', 2)"},
+		"knex": {
+			"knex_migrations", "CREATE TABLE knex_migrations_lock AS SELECT 0 is_locked; CREATE TABLE knex_migrations AS SELECT 1 id, 'a.js' name, 1 batch, 0 migration_time",
+			"INSERT INTO knex_migrations SELECT max(id) + 1, 'b.js', max(batch) + 1, random() FROM knex_migrations",
+		},
+		"renamed":   {"history", "CREATE TABLE history(name, migration_time)", "INSERT INTO history VALUES ('b.js', random())"},
+		"kysely":    {"kysely_migration", "CREATE TABLE kysely_migration AS SELECT 'a' name, 0 timestamp", "INSERT INTO kysely_migration VALUES ('b', random())"},
+		"sequelize": {"sequelizemeta", "CREATE TABLE SequelizeMeta AS SELECT 'a' name", "INSERT INTO `SequelizeMeta` VALUES ('b')"},
+		"typeorm":   {"migrations", "CREATE TABLE migrations AS SELECT 1 id, 1 timestamp, 'A1' name", "INSERT INTO migrations VALUES (random(), 2, 'B2')"},
+		"ecto":      {"schema_migrations", "CREATE TABLE schema_migrations AS SELECT 7 version, 0 inserted_at", "INSERT INTO schema_migrations VALUES (8, random())"},
+		"unknown":   {"my_migration_log", "CREATE TABLE my_migration_log AS SELECT 1 step", "INSERT INTO my_migration_log VALUES (2)"},
+		"laravel":   {"migrations", "CREATE TABLE migrations AS SELECT 'a' migration, 1 batch", "INSERT INTO migrations VALUES ('b', 2)"},
 	} {
 		in := " --group " + group
 		cli.Prints("", "group create "+group)
@@ -41,6 +51,31 @@ func TestAMigrationIsRecordedForTheFrameworkThatCouldRunItAgain(t *testing.T) {
 	}
 }
 
+func TestAMigrationRepeatsNoneOfSeveralThatItsFrameworkHasRun(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	cli := s.terminal()
+	token := s.create("acme", "")
+	s.sql(token, "CREATE TABLE t AS SELECT 700 x", "CREATE TABLE alembic_version AS SELECT 'b' version_num", "CREATE TABLE django_migrations(app, name UNIQUE ON CONFLICT REPLACE)",
+		"INSERT INTO django_migrations VALUES ('books', 'b')").gives("")
+	const alembic, django = "-- paddock: not for django_migrations\n", "-- paddock: not for alembic_version\n"
+	const toB, toC = "UPDATE alembic_version SET version_num = 'b' WHERE version_num = 'a';", "UPDATE alembic_version SET version_num = 'c' WHERE version_num = 'b';"
+	cli.With(alembic+django+"SELECT 1").Prints("", "migrate add - --name 1_start --has none")
+	command := "migrate add - --name 2_both"
+	for _, step := range []string{
+		alembic + rightCents + ";" + toB + toC,
+		django + rightCents + "; INSERT INTO django_migrations VALUES ('books', 'b'); INSERT INTO django_migrations VALUES ('books', 'c')",
+		django + rightCents + "; INSERT INTO django_migrations VALUES ('books', 'b'), ('books', 'c')",
+		django + rightCents + "; INSERT OR IGNORE INTO django_migrations VALUES ('books', 'b'), ('books', 'c')",
+	} {
+		cli.With(step).Fails("the framework (may have|has) run that", command)
+		s.sql(token, readCents).gives("700")
+		command = "migrate amend 2_both -"
+	}
+	cli.With(toC+"UPDATE t SET x = x + 1; INSERT INTO django_migrations VALUES ('books', 'c'), ('books', 'd')").Prints("", command)
+	s.sql(token, readCents).gives("701")
+}
+
 func TestAToolRunsNoMigrationAgainThatPaddockHasApplied(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
@@ -55,6 +90,10 @@ func TestAToolRunsNoMigrationAgainThatPaddockHasApplied(t *testing.T) {
 			"CREATE TABLE __drizzle_migrations AS SELECT '" + hash(first) + "' hash",
 			[]string{second, `INSERT INTO "__drizzle_migrations" ("hash") VALUES('` + hash(second) + `')`},
 		},
+		"earlier": { // whose table has only files from before the group's first
+			"CREATE TABLE __drizzle_migrations AS SELECT 'abc' hash",
+			[]string{second, `INSERT INTO "__drizzle_migrations" ("hash") VALUES('` + hash(second) + `')`},
+		},
 		"golang": {
 			"CREATE TABLE schema_migrations AS SELECT 1 version, 0 dirty",
 			[]string{"DELETE FROM main.schema_migrations", "INSERT INTO schema_migrations VALUES (2, 1)", second},
@@ -67,7 +106,10 @@ func TestAToolRunsNoMigrationAgainThatPaddockHasApplied(t *testing.T) {
 		cli.With(first).Prints("", "migrate add - --name 1_table.up --has 1_table.up"+in)
 		cli.With(second).Prints("", "migrate add - --name 2_cents.up"+in)
 		script := "BEGIN;\n" + strings.Join(tool.run, ";\n") + ";\nCOMMIT;"
-		cli.With(script).Fails("has the migration 2_cents.up, which .* lacks", "shell "+group+" --token "+token)
-		s.sql(token, readCents).gives("700")
+		cli.Prints("", "tenant fork "+group+" "+group+"-trial --branch")
+		for _, target := range []string{group + " --token " + token, group, group + "-trial"} {
+			cli.With(script).Fails(`has the migration \d_\w+.up, which .* lacks`, "shell "+target)
+			cli.Prints(`\b700\b`, "shell "+target, readCents)
+		}
 	}
 }

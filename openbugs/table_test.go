@@ -65,7 +65,6 @@ var open = []bug{
 // untested are the open bugs that have no case, with the reason.
 var untested = map[string]string{
 	"idle-connections-close-at-the-limit":       "it needs a send in the instant of the close; the tests of internal/base/httpconn show the close",
-	"imported-django-regex-is-ascii":            "it needs Django, so TestAnImportedPatternWithNoMarkIsStillASCII in clients/c/test shows it",
 	"paused-standby-holds-writes-for-a-second":  "it needs a proxy in a standby's zone, and tells a second from a third of one, which busy cores blur",
 	"starved-fleet-refuses-after-losing-a-zone": "it was seen only on a dozen starved machines",
 	"swamped-group-recovers-slowly":             "it needs minutes of load on three cores, and on busy ones a case could fail in its set-up",

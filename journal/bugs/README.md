@@ -10,16 +10,16 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 |---|---|---|---|---|---|---|---|
 | [sql](#sql) | 36 | 48 | 0 | 19 | 29 | 9 | 5 |
 | [transactions](#transactions) | 20 | 33 | 0 | 9 | 24 | 1 | 3 |
-| [migrations](#migrations) | 80 | 23 | 0 | 19 | 11 | 8 | 1 |
-| [imports](#imports) | 9 | 19 | 0 | 1 | 7 | 1 | 0 |
+| [migrations](#migrations) | 84 | 23 | 0 | 19 | 11 | 8 | 1 |
+| [imports](#imports) | 9 | 20 | 0 | 1 | 8 | 1 | 0 |
 | [tenants](#tenants) | 19 | 28 | 15 | 0 | 9 | 7 | 1 |
 | [backups](#backups) | 60 | 38 | 7 | 23 | 14 | 10 | 0 |
 | [replication](#replication) | 17 | 3 | 1 | 21 | 3 | 7 | 3 |
 | [storage](#storage) | 27 | 7 | 10 | 45 | 6 | 12 | 3 |
 | [cluster](#cluster) | 6 | 4 | 0 | 33 | 1 | 4 | 2 |
-| [access](#access) | 2 | 5 | 49 | 7 | 10 | 7 | 1 |
+| [access](#access) | 2 | 6 | 50 | 7 | 11 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 40 | 11 | 7 | 2 |
-| [clients](#clients) | 54 | 64 | 3 | 37 | 38 | 16 | 26 |
+| [clients](#clients) | 54 | 64 | 3 | 37 | 38 | 16 | 25 |
 | [operations](#operations) | 8 | 29 | 2 | 16 | 3 | 17 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 11 | 0 |
 
@@ -306,6 +306,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A migration ran twice if another tool ran it after a `--has`](has-speaks-for-tools-later-run.md) |
 | loss | [An import of an export skipped migrations on the word of a tool that its tenant no longer believed](import-believes-overruled-tool.md) |
 | loss | [An import silently overruled `--has`](import-overrules-has-and-skips-migration.md) |
+| loss | [Knex ran a migration again that Paddock had applied](knex-runs-paddocks-migration-again.md) |
 | loss | [An old copy of storage loses an amendment, and no tenant is held](lost-amendment-holds-no-tenant.md) |
 | loss | [After storage had gone back, a migration that it lacked converted the application's new writes](lost-migration-converts-new-writes.md) |
 | loss | [A tenant passed for having a migration, though it had taken other SQL of that name](lost-migration-passes-for-other-sql.md) |
@@ -325,6 +326,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [Rebuilding one table let a migration commit rows that break another's deferred key](rebuild-cancels-deferred-violation.md) |
 | loss | [A table rebuild in a migration deleted the rows of child tables](rebuild-deletes-children.md) |
 | loss | [A released import took writes before its migrations, which then converted them](released-import-takes-writes-too-soon.md) |
+| loss | [The import of an embedded replica's file took a migration twice](replicas-file-repeats-migration.md) |
 | loss | [A restore or a fork of the past let an unknown import take writes](restore-ends-import-hold.md) |
 | loss | [After a restore, a migration that the content had ran again](restore-repeats-migration.md) |
 | loss | [Before `upgrade finish`, a rollback goes to the wrong commit if lost migrations came back in another order](roll-back-before-finish-trusts-order.md) |
@@ -334,10 +336,12 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [The skip of a later migration was forgotten with the list](skip-forgotten-with-list.md) |
 | loss | [A skip let a held import take writes, which a later migration would convert](skip-lets-import-take-writes.md) |
 | loss | [An old `release --has`, run again, lets a migration apply twice](stale-release-runs-doubted-migration.md) |
+| loss | [A migration with several revisions repeated one that its framework had run](step-repeats-revision-that-framework-ran.md) |
 | loss | [A tenant that was behind took writes, which its migration later converted](stuck-tenant-takes-writes.md) |
 | loss | [A template's `has` was accepted and ignored](template-ignores-has.md) |
 | loss | [After an old copy of storage, a tenant with no trail skipped a migration](tenant-without-trail-skips-migration.md) |
 | loss | [Flyway's and golang-migrate's tables were misread](tool-list-misread.md) |
+| loss | [A tool repeated a migration if it had the admin token, or ran on a branch](tool-with-admin-token-repeats-migration.md) |
 | loss | [The shell loads an old dump into a migrated tenant, if any other statement follows it](trailing-statement-passes-dump-guard.md) |
 | loss | [A new writer takes writes on the word of a plan that may be an old copy](unchecked-plan-lets-a-new-writer-serve.md) |
 | loss | [Migrations ran again if their tool's table had an unknown name](unread-tools-table-reruns-migrations.md) |
@@ -425,6 +429,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [The shell split a file with semicolons at its commas](csv-import-splits-semicolon-file-at-commas.md) |
 | wrong | [The import of a tenant's own dump had amounts that were a cent off](dump-changes-rounded-amounts.md) |
 | wrong | [A dump that ended with a plain `ROLLBACK` was imported as an empty tenant](dump-that-rolls-back-imports-as-empty.md) |
+| wrong | [The import of another program's dump had amounts that were a cent off](foreign-dump-loses-rounding.md) |
 | wrong | [An import alters the values of an added text column](import-alters-added-column.md) |
 | wrong | [An import from SQLite 3.40 changes rounded amounts by a cent](import-changes-rounded-amounts.md) |
 | wrong | [An import dropped `"concurrent": false`](import-drops-concurrent-false.md) |
@@ -441,6 +446,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [After the upgrade, a trigger's call of its application's function ran Django's](upgrade-gives-triggers-djangos-functions.md) |
 | outage | [A dump of one long line took 2.4 GB of a worker's memory](one-line-dump-fills-memory.md) |
 | refusal | [The shell refused a dump with a large blob in a first column](blob-ends-dump.md) |
+| refusal | [The shell refused to dump a generated column that was sound](dump-refuses-sound-generated-column.md) |
 | refusal | [A dump of DB Browser's failed on a foreign key](dump-with-drops-is-refused.md) |
 | refusal | [A file that needed a missing function or module imported silently](import-needs-missing-function.md) |
 | refusal | [A file that libSQL's ALTER COLUMN had changed was refused as damaged](libsql-altered-file-is-refused.md) |
@@ -922,6 +928,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [The audit log drops admin and named SQL past 2,000 requests between uploads](audit-log-only-counts-past-its-bound.md) |
 | wrong | [A narrow token got around a check with `case_sensitive_like`](like-pragma-bends-constraints.md) |
 | wrong | [A query parameter that a call doesn't take was ignored](unknown-parameter-is-ignored.md) |
+| wrong | [A trigger on `UPDATE OF rowid` didn't fire for a limited token](update-of-rowid-trigger-no-longer-fires.md) |
 | leak | [An administrative call ran on after its token had ended](admin-call-outlives-its-token.md) |
 | leak | [The audit log kept the values in a migration](audit-log-keeps-migration-values.md) |
 | leak | [A claim named `Sub` took the place of `sub`](claim-in-other-case-replaces-subject.md) |
@@ -940,6 +947,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | leak | [Ended tokens worked again after the loss of two stores was accepted](lost-stores-revive-ended-tokens.md) |
 | leak | [After the secret was replaced, the next plan wrote the leaked one back](new-plan-writes-old-secret.md) |
 | leak | [Ended tokens worked again on an old copy of storage](old-storage-revives-ended-tokens.md) |
+| leak | [A token with no right to the schema got a default past a `BEFORE` trigger](or-replace-null-gets-round-before-trigger.md) |
 | leak | [A path could begin with one tenant's URL and reach another](prefix-hides-another-tenant.md) |
 | leak | [Adding an issuer again revived the tokens that its removal had ended](removed-issuers-tokens-come-back.md) |
 | leak | [A tenant's revocation that had to be repeated was undone by an old copy of storage](repeated-revocation-is-forgotten.md) |
@@ -980,6 +988,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [Changes of schema could take 400 MB of a worker's memory while storage was down](schema-events-fill-memory.md) |
 | refusal | [Idle connections keep the proxy from resending large requests](announced-bodies-take-the-proxys-room.md) |
 | refusal | [The cluster record filled up, and the admin token couldn't be rotated](full-record-stops-holds-and-rotation.md) |
+| refusal | [A limited token's upsert was refused as if it replaced a row](limited-upsert-refused-as-replace.md) |
 | refusal | [A cursor on a tag ended with its first token, though that was renewed](past-cursor-ignores-renewed-token.md) |
 | refusal | [A provider's token from just after its tenant was refused for good](providers-new-token-refused-in-same-second.md) |
 | refusal | [A long query's cursor ends with the token that a second `hello` has renewed](read-cursor-ends-despite-renewed-token.md) |
@@ -1142,7 +1151,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A Commit inside Transact commits without the key, and the call reports a failure](go-transact-own-commit-applies-twice.md) |
 | wrong | [A Go transaction committed without a statement that couldn't be sent](go-transaction-commits-without-unsent-statement.md) |
 | wrong | [Inside a transaction, the Go client silently dropped a key, so the write applied twice](go-transaction-ignores-key-and-applies-twice.md) |
-| wrong, **open** | [A `regex` in a constraint of an imported Django file means something else](imported-django-regex-is-ascii.md) |
+| wrong | [A `regex` in a constraint of an imported Django file means something else](imported-django-regex-is-ascii.md) |
 | wrong | [JDBC's `executeUpdate` counts rows for an `UPDATE` that matched none](jdbc-counts-rows-that-no-update-changed.md) |
 | wrong | [JDBC says "Query does not return results" in place of `STREAM_EXPIRED`](jdbc-hides-stream-expired.md) |
 | wrong | [JDBC with `IMMEDIATE` can fail after it has committed](jdbc-immediate-fails-after-commit.md) |

@@ -14,6 +14,6 @@ Severity: loss
 
 Paddock can't write the row itself, since a file's name doesn't say which application's migration it is. Recognising Django's output by its comments would have been a guess, and Active Record's and Laravel's have none.
 
-A tool whose own files Paddock runs, such as Drizzle or goose, had the same bug. Its files can't be expected to write its table. But Paddock can read that table, so it refuses a client's write there once the table lacks a migration that the tenant has. These tools write it before a migration, or in the same transaction. Three cases remain: a tool that is given the admin token, a file that it runs with no transaction and records afterwards, and a table that has none of the migrations, whose tool starts from the first.
+A tool whose own files Paddock runs, such as Drizzle or goose, had the same bug. Its files can't be expected to write its table. But Paddock can read that table, so it refuses a client's write there once the table lacks a migration that the tenant has. These tools write it before a migration, or in the same transaction. [Later work](tool-with-admin-token-repeats-migration.md) closed most of what that left open, and [replaced the list of frameworks](knex-runs-paddocks-migration-again.md).
 
 **Test.** `TestAMigrationIsRecordedForTheFrameworkThatCouldRunItAgain` and `TestAToolRunsNoMigrationAgainThatPaddockHasApplied` in `e2e`.

@@ -10,7 +10,7 @@ Severity: wrong
 
 **Cause.** A dump has no generated values, and said nothing of the dialect in which they are computed.
 
-**Fix.** The dump declares its dialect with `PRAGMA paddock_dialect`, which SQLite ignores. An import adopts it. A tenant that exists can't change its dialect, so there the PRAGMA fails unless the two agree. Another program's dump of a tenant still says nothing.
+**Fix.** The dump declares its dialect with `PRAGMA paddock_dialect`, which SQLite ignores. An import adopts it. A tenant that exists can't change its dialect, so there the PRAGMA fails unless the two agree. Another program's dump [must declare it too](foreign-dump-loses-rounding.md), where that matters.
 
 That wasn't enough: rows may have been stored by an SQLite that rounded otherwise than the file's last writer. No `INSERT` can set a generated column, so the shell computes each stored one again, and fails if any row differs. That costs one more scan for each such column.
 

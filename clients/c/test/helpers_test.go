@@ -70,16 +70,14 @@ func TestEngineForLeavesNothingBehindInItsPool(t *testing.T) {
 	r.want("SELECT group_concat(account) FROM notes", "1") // which was in AUTOCOMMIT
 }
 
-// This is an expected failure, of the open bug imported-django-regex-is-ascii.
-func TestAnImportedPatternWithNoMarkIsStillASCII(t *testing.T) {
+func TestAFileOfDjangosIsNotImportedWithAPatternThatHasNoMark(t *testing.T) {
 	r, python := djangoRig(t)
 	r.write("insert.py", `import sys, django
 django.setup()
 from django.db import connection
+connection.cursor().execute("CREATE TABLE django_migrations(id)")
 connection.cursor().execute(r"CREATE TABLE IF NOT EXISTS names(a CHECK (a REGEXP '^\w+$'))")
 connection.cursor().execute("INSERT INTO names VALUES (%s)", [sys.argv[1]])`)
 	output(t, r.command("env", "FILE=local.db", python, "insert.py", "Müller"))
-	devtest.Terminal{T: t}.Prints("", "tenant import copy "+filepath.Join(r.dir, "local.db")+r.asAdmin())
-	out, _ := r.command("env", "TENANT=copy", "PADDOCK_TOKEN="+r.cluster.AdminToken, python, "insert.py", "Müller").CombinedOutput()
-	matches(t, string(out), `CHECK constraint failed`)
+	devtest.Terminal{T: t}.Fails(`"names" has a REGEXP`, "tenant import copy "+filepath.Join(r.dir, "local.db")+r.asAdmin())
 }

@@ -1,6 +1,9 @@
 package sqltext
 
-import "regexp"
+import (
+	"regexp"
+	"strings"
+)
 
 // How the dumps of sqlite3 and D1 spell their statements.
 const (
@@ -61,10 +64,14 @@ func DeclaredDialect(sql []byte) (dialect string, declares bool) {
 }
 
 // Generators returns the expressions of a CREATE TABLE's generated columns, in their brackets, by the columns' positions.
+// Any query can have them: a text that the schema has in double quotes gets single ones.
 func Generators(definition []byte) map[int]string {
-	t, found := tokens{definition}, map[int]string{}
+	t, found, columns := tokens{definition}, map[int]string{}, map[string]bool{}
 	var last, from []byte
 	for depth, column, word := 0, 0, t.next(); word != nil; last, word = word, t.next() {
+		if depth == 1 && (is(last, "(") || is(last, ",")) {
+			columns[Fold(Unquote(string(word)))] = true
+		}
 		switch {
 		case is(word, "("):
 			if depth++; depth == 2 && is(last, "as") {
@@ -78,5 +85,22 @@ func Generators(definition []byte) map[int]string {
 			column++
 		}
 	}
+	for column, expression := range found {
+		found[column] = requote([]byte(expression), columns)
+	}
 	return found
+}
+
+// requote makes a text of each word in double quotes that names neither a column nor a function.
+func requote(expression []byte, columns map[string]bool) string {
+	var out strings.Builder
+	for len(expression) > 0 {
+		n, _ := measure(expression)
+		piece, after := string(expression[:n]), tokens{expression[n:]}
+		if expression = after.rest; piece[0] == '"' && !columns[Fold(Unquote(piece))] && !is(after.next(), "(") {
+			piece = QuoteText(Unquote(piece))
+		}
+		out.WriteString(piece)
+	}
+	return out.String()
 }

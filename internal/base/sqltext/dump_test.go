@@ -13,12 +13,13 @@ func TestGeneratorsAreFoundByTheirColumns(t *testing.T) {
 	}
 }
 
-func TestTheTableOfAnInsertOrADeleteIsFound(t *testing.T) {
+func TestTheTableOfAWriteIsFound(t *testing.T) {
 	for sql, want := range map[string]bool{
 		`INSERT INTO t VALUES (1)`: true, `;insert or ignore into main."T"(a) VALUES (1)`: true, "REPLACE INTO [t] SELECT 1": true, "DELETE FROM t": true,
+		"UPDATE t SET a = 1": true, "UPDATE OR FAIL main.t SET a = 1": true, "UPDATE u SET t = 1": false,
 		"INSERT INTO u SELECT * FROM t": false, "SELECT * FROM t": false, "INSERT INTO t.u VALUES (1)": false, "INSERT OR": false, "": false,
 	} {
-		if IsName(IntoOrFrom([]byte(sql)), "t") != want {
+		if IsName(WrittenTable([]byte(sql)), "t") != want {
 			t.Errorf("%s: want %t", sql, want)
 		}
 	}

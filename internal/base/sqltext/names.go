@@ -22,22 +22,39 @@ func Fold(name string) string {
 	return string(folded)
 }
 
-// IntoOrFrom returns the token that names the table of a statement that starts with INSERT, REPLACE or DELETE, or else nil.
-func IntoOrFrom(sql []byte) []byte {
+// WrittenTable returns the token that names the table of a statement that starts with INSERT, REPLACE, UPDATE or DELETE, or else nil.
+func WrittenTable(sql []byte) []byte {
 	t, verb := opening(sql)
-	if !is(verb, "insert") && !is(verb, "replace") && !is(verb, "delete") {
+	if !is(verb, "insert") && !is(verb, "replace") && !is(verb, "update") && !is(verb, "delete") {
 		return nil
 	}
-	if is(t.next(), "or") { // and else it was INTO or FROM
-		t.next()
-		t.next()
-	}
 	name := t.next()
+	if is(name, "or") {
+		t.next()
+		name = t.next()
+	}
+	if !is(verb, "update") { // it was INTO or FROM
+		name = t.next()
+	}
 	if is(t.next(), ".") {
 		return t.next()
 	}
 	return name
 }
+
+// SkipsConflicts says whether a write has OR IGNORE or DO NOTHING.
+func SkipsConflicts(sql []byte) bool {
+	t, last := opening(sql)
+	for word := t.next(); word != nil; last, word = word, t.next() {
+		if is(last, "or") && is(word, "ignore") || is(last, "do") && is(word, "nothing") {
+			return true
+		}
+	}
+	return false
+}
+
+// A Watcher is given each statement of a script, and calls run for it, which returns how many rows the statement itself has changed.
+type Watcher func(statement []byte, run func() (changed int64, _ error)) error
 
 // IsName says whether a token, with or without quotes, is a name that is in lower case and needs none.
 func IsName(token []byte, name string) bool { return is(bytes.Trim(token, "\"'`[]"), name) }

@@ -141,7 +141,9 @@ func (s *Shell) dumpTable(ctx context.Context, table, definition string, without
 // checkGenerated refuses a stored column that a load would compute otherwise, as when another SQLite wrote its rows. No INSERT can give it a value.
 func (s *Shell) checkGenerated(ctx context.Context, table, column, expression string) error {
 	var differing int64
-	err := s.session.QueryRow(ctx, fmt.Sprintf("SELECT count(*) FROM main.%s NOT INDEXED WHERE %s COLLATE BINARY IS NOT +%s",
+	// A comparison converts as a column does, except that a REAL one stores a large integer as the nearest float.
+	const differs = "%[2]s COLLATE BINARY IS NOT +%[3]s AND NOT (typeof(%[2]s) = 'real' AND %[2]s IS CAST(%[3]s AS REAL))"
+	err := s.session.QueryRow(ctx, fmt.Sprintf("SELECT count(*) FROM main.%[1]s NOT INDEXED WHERE "+differs,
 		sqltext.QuoteName(table), sqltext.QuoteName(column), expression)).Scan(&differing)
 	if err != nil {
 		return fmt.Errorf("can't tell whether loading would change its generated column %.40q, so use `paddock tenant export`: %w", column, err)

@@ -30,7 +30,7 @@ var lacks = []struct {
 	{"table-valued function", regexp.MustCompile(`no such table: (?:main\.)?(.+)$`), `(\bfrom\s+|\bjoin\s+|,\s*)%s\s*\(`},
 }
 
-// refuseForeign is [check.refuseMissing], and also wants allowMissing for any [sqlite.Namesake], unless Paddock has written the file last.
+// refuseForeign is [check.refuseMissing], and also wants allowMissing for any [sqlite.Namesake] or [sqlite.UnmarkedPatterns], unless Paddock has written the file last.
 func (c *check) refuseForeign(allowMissing, own bool) error {
 	if err := c.refuseMissing(allowMissing); err != nil || allowMissing || own {
 		return err
@@ -42,6 +42,11 @@ func (c *check) refuseForeign(allowMissing, own bool) error {
 	schema := make([]sqlite.Definition, len(rows))
 	for i, row := range rows {
 		schema[i] = sqlite.Definition{Kind: fmt.Sprint(row[0]), Name: fmt.Sprint(row[1]), Table: fmt.Sprint(row[2]), SQL: fmt.Sprint(row[3])}
+	}
+	if unmarked := sqlite.UnmarkedPatterns(schema); len(unmarked) > 0 {
+		return api.Errorf(api.BadDatabase, "the %s %q has a REGEXP that Django reads as Python does, and Paddock as SQLite does, where \\w is only ASCII. "+
+			"In Django, begin the pattern with (?u), and migrate the file. If SQLite's reading will do, or this is a tenant's dump, import it with --allow-missing",
+			unmarked[0].Kind, unmarked[0].Name)
 	}
 	var calls []string
 	for _, n := range sqlite.Namesakes(schema) {

@@ -53,14 +53,15 @@ func (v Converter) Load(ctx context.Context, dump io.Reader, file *fsutil.TempFi
 		return 0, err
 	}
 	// Only a new connection sees the virtual tables that the dump has declared.
-	return v.editFile(ctx, file, size, how.MaxBytes, func(f *editedFile) error {
-		if dialect == "" && how.Has == "" && !how.Branch {
-			if err := f.refuseList(); err != nil {
-				return err
-			}
-		}
-		return f.refuseForeign(how.AllowMissing, false)
-	})
+	u := &upload{v, ctx, file, size}
+	err = u.edit(func(f *editedFile) error { return f.refuseForeign(how.AllowMissing, false) })
+	if err != nil || dialect != "" {
+		return u.size, err
+	}
+	if u.size, err = v.RefuseList(ctx, file, u.size, how); err != nil {
+		return 0, err
+	}
+	return u.size, u.refuseTwoRoundings()
 }
 
 // openingBytes hold the statements up to a dump's declaration of its dialect.
@@ -89,16 +90,6 @@ func adoptDialect(dump *bufio.Reader, file *fsutil.TempFile, floatDigits int) (s
 		}
 	}
 	return "", nil
-}
-
-// refuseList is for a dump that has the list of migrations as its tenant stored it, which may lack what was done by hand.
-func (f *editedFile) refuseList() error {
-	found, err := f.query("SELECT 1 FROM sqlite_schema WHERE type = 'table' AND name = '%s' COLLATE NOCASE", sqltext.MigrationsTable)
-	if err != nil || len(found) == 0 {
-		return err
-	}
-	return api.Errorf(api.Conflict, "the dump has the table %s, but the database may have had more migrations than that lists. Add your migrations to this cluster if it lacks them, "+
-		"and name the last that the dump has with --has NAME. An export needs no --has, and nor does a dump by this release's `paddock shell`", sqltext.MigrationsTable)
 }
 
 func asBadDump(err error) error {

@@ -29,6 +29,9 @@ func TestAnImportTakesNoProgramsOwnFunctionForDjangos(t *testing.T) {
 		`CREATE TABLE t(a); CREATE VIEW v AS SELECT var_pop(a) FROM t;`:                                   `var_pop, used by the view "v"`,
 		hashed + `CREATE TABLE django_migrations(id);`:                                                    "",
 		`CREATE TABLE t(a, m AS (django_date_extract('month', a)));`:                                      "",
+		`CREATE TABLE django_migrations(id); CREATE TABLE t(a CHECK (a REGEXP '^\w+$'));`:                 `the table "t" has a REGEXP`,
+		`CREATE TABLE django_migrations(id); CREATE TABLE t(a CHECK (a REGEXP '(?u)' || '^\w+$'));`:       "",
+		`CREATE TABLE t(a CHECK (a REGEXP '^\w+$'));`:                                                     "",
 		`CREATE TABLE repeat(md5 DEFAULT 'md5(1)'); CREATE INDEX i ON repeat(md5);`:                       "",
 	} {
 		content := newTenant(t, e, schema).file(t)

@@ -27,12 +27,18 @@ func (x *executor) lookUp(sql string) ([][]any, error) {
 }
 
 func writesToolsList(sql []byte) bool {
-	table := sqltext.IntoOrFrom(sql)
+	table := sqltext.WrittenTable(sql)
 	return slices.ContainsFunc(migrationfile.Tools, func(tool migrationfile.Tool) bool { return sqltext.IsName(table, tool.Table) })
 }
 
 func (x *executor) judgeTool(kind sqltext.Kind, sql []byte) error {
-	if !changesRows(kind) || !x.req.Migrated || x.req.Operator || x.req.Lister == nil || !writesToolsList(sql) {
+	if !changesRows(kind) || !writesToolsList(sql) {
+		return nil
+	}
+	if t := x.req.tape; t != nil && t.role != repeating { // a borrower doesn't know the tenant's migrations
+		t.spoilt = true
+	}
+	if x.req.Lister == nil {
 		return nil
 	}
 	return x.req.Lister.JudgeTool(x.lookUp)

@@ -10,7 +10,8 @@ import (
 // Exec runs statements up to the first error, as the tools for migrations do. They must not leave a
 // transaction open. If they have none of their own they share one, so that deferred foreign keys
 // are judged at the end. Dropping a table deletes no row of another: see [alter.Drops] and [alter.Actions].
-func (s *Script) Exec(sql string) error {
+// It takes at most one watcher.
+func (s *Script) Exec(sql string, watcher ...sqltext.Watcher) error {
 	s.exec.migrating = true
 	defer func() { s.exec.migrating = false }()
 	drops, wrap := alter.WatchDrops(s.scan, []byte(sql)), !needsAutocommit([]byte(sql))
@@ -28,7 +29,17 @@ func (s *Script) Exec(sql string) error {
 		if err := drops.Before(stmt); err != nil {
 			return err
 		}
-		if err := s.execSparing(stmt, actions.Barred(stmt)); err != nil {
+		run := func() (int64, error) {
+			before := s.changes
+			err := s.execSparing(stmt, actions.Barred(stmt))
+			return s.changes - before, err
+		}
+		if len(watcher) > 0 {
+			err = watcher[0](stmt, run)
+		} else {
+			_, err = run()
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -46,10 +57,10 @@ func (s *Script) Exec(sql string) error {
 
 // ExecLeniently is Exec for a migration that was stored under release 0.4.0's rule. If it opens as a dump does, its
 // definitions may have strings in double quotes.
-func (s *Script) ExecLeniently(sql string) error {
+func (s *Script) ExecLeniently(sql string, watcher ...sqltext.Watcher) error {
 	s.exec.lenient = true
 	defer func() { s.exec.lenient = false }()
-	return s.Exec(sql)
+	return s.Exec(sql, watcher...)
 }
 
 func (s *Script) checkNames(names alter.Names) error {

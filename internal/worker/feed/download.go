@@ -241,6 +241,7 @@ func (d *Download) send(numbers iter.Seq[uint32], read func(uint32, []byte) erro
 		}
 		if number == 1 {
 			(*sqlitefile.Header)(page).EnterWAL() // which is how both clients apply pages
+			(*sqlitefile.Header)(page).MarkAsReplica()
 		}
 		d.pending = d.encode(d.pending, number, page)
 		d.feeds.ofPages.events.Inc()

@@ -45,6 +45,7 @@ func essence(file []byte) []byte {
 	}
 	file = must(io.ReadAll(sqlitefile.Scrubbed(bytes.NewReader(file), int64(len(file)))))
 	(*sqlitefile.Header)(file).EnterWAL()
+	(*sqlitefile.Header)(file).MarkAsReplica()
 	return file
 }
 

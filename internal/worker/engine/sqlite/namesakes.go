@@ -39,6 +39,23 @@ func Namesakes(schema []Definition) (found []Namesake) {
 	return found
 }
 
+// UnmarkedPatterns returns the definitions of a schema of Django's in which Paddock would read a REGEXP otherwise than Django does: see [django.IsPattern].
+func UnmarkedPatterns(schema []Definition) (found []Definition) {
+	if !slices.ContainsFunc(schema, func(d Definition) bool { return core.Fold(d.Table) == "django_migrations" }) {
+		return nil
+	}
+	for _, d := range schema {
+		words := wordsOf(d.SQL)
+		for i := 1; i < len(words); i++ {
+			if words[i-1] == "regexp" && !django.IsPattern([]byte(sqltext.Unquote(words[i]))) {
+				found = append(found, d)
+				break
+			}
+		}
+	}
+	return found
+}
+
 // isCommonName says whether one of Django's functions has this name, which doesn't say so.
 func isCommonName(name string) bool {
 	return name == "any_value" || slices.ContainsFunc(django.Measures, func(m django.Measure) bool { return m.Name == name }) ||

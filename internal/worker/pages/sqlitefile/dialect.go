@@ -58,10 +58,12 @@ func DeclaredBy(text string) (_ Dialect, known bool) {
 
 // The dialect is marked in the header's suggested cache size, which SQLite needn't heed, and copies even in a VACUUM.
 // Only the magnitude counts there, and SQLite never writes a negative one. The mark is -(2000 + 100 * habits + digits).
+// A replica's has 50 more.
 const (
 	cacheSizeAt = 48
 	versionAt   = 96 // of the SQLite that last wrote the file
 	markBase    = -2000
+	replicaMark = 50
 )
 
 // The first versions of SQLite that did something.
@@ -98,10 +100,23 @@ func (h *Header) SameSchema(other *Header) bool {
 	return h.field(schemaCookieAt) == other.field(schemaCookieAt) && h.Stamp() == other.Stamp() && h.marked() == other.marked()
 }
 
+func (h *Header) markNumber() int { return markBase - int(int32(h.field(cacheSizeAt))) }
+
+// MarkAsReplica says the dialect as an export does, and also that the file is none: its tables are just as its tenant stored them.
+func (h *Header) MarkAsReplica() {
+	h.mark(h.Marking())
+	h.setField(cacheSizeAt, h.field(cacheSizeAt)-replicaMark)
+}
+
+// MayBeReplica says whether the file has a replica's mark, or is in WAL mode, which is all that shows of an earlier release's replica.
+func (h *Header) MayBeReplica() bool {
+	return h.InWAL() || h.marked() != Dialect{} && h.markNumber()%100 > replicaMark
+}
+
 // marked returns the dialect that the header names, or the zero one.
 func (h *Header) marked() Dialect {
-	mark := markBase - int(int32(h.field(cacheSizeAt)))
-	if digits := mark % 100; mark/100 <= allHabits && (digits == api.ShortFloats || digits == api.LongFloats) {
+	mark := h.markNumber()
+	if digits := mark % replicaMark; mark/100 <= allHabits && (digits == api.ShortFloats || digits == api.LongFloats) {
 		return Dialect{digits, Habits(mark / 100)}
 	}
 	return Dialect{}

@@ -19,6 +19,8 @@ type Checker func(ctx context.Context, file io.ReaderAt, size int64) error
 type File struct {
 	*fsutil.TempFile
 	Size int64
+	// MayBeReplica is [Header.MayBeReplica] of the file as it came.
+	MayBeReplica bool
 }
 
 // Receive copies a database from body into dir, in bounded memory, and checks that it is whole. A bad
@@ -29,8 +31,9 @@ func Receive(body io.Reader, maxBytes int64, floatDigits int, dir string) (*File
 	if err != nil {
 		return nil, err
 	}
+	f := &File{MayBeReplica: header.MayBeReplica()}
+	header.leaveWAL()
 	header.mark(header.arriving(floatDigits))
-	f := new(File)
 	if err = fault.Disk(fault.Write); err == nil {
 		f.TempFile, err = fsutil.CreateTemp(dir, "upload-")
 	}
@@ -76,7 +79,6 @@ func readHeader(body io.Reader, maxBytes int64) (*Header, error) {
 	if h.size() > maxBytes {
 		return nil, tooLarge(maxBytes)
 	}
-	h.leaveWAL()
 	return &h, nil
 }
 

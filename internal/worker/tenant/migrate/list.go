@@ -129,7 +129,7 @@ func (p *Plan) relist(q Query, at Progress) error {
 }
 
 // Advance has run take the step after at, and lists it. It fails unless the database then lists all that it has.
-func (p *Plan) Advance(q Query, run func(sql string) error, at Progress) error {
+func (p *Plan) Advance(q Query, run Run, at Progress) error {
 	after := at.reach(at.Level + 1)
 	if err := p.relist(q, after); err != nil {
 		return during("writing "+listTable, err)

@@ -13,6 +13,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/sqlcall"
+	"paddock/internal/base/sqltext"
 	"paddock/internal/base/wire"
 )
 
@@ -70,7 +71,7 @@ func sqlError(err error) error {
 	return &sqlcall.Error{Message: strings.TrimPrefix(err.Error(), "sqlite3: SQL logic error: ")}
 }
 
-func (db *database) Exec(sql string) error { return sqlError(db.conn.Exec(sql)) }
+func (db *database) Exec(sql string, _ ...sqltext.Watcher) error { return sqlError(db.conn.Exec(sql)) }
 
 func (db *database) Query(sql string) (rows [][]any, _ error) {
 	stmt, _, err := db.conn.Prepare(sql)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -40,10 +41,14 @@ func (p *Plan) readEvidence(q Query, s Standing) (e evidence, err error) {
 	if err == nil {
 		e.tool, e.hasTool, err = p.readTools(q, e.tables)
 	}
+	if err == nil && e.tables[sharedTable] && s.Level < len(p.Steps) && p.Steps[s.Level].Mindful {
+		var lists []frameworkList
+		lists, err = q.frameworkLists(nil)
+		e.minded = slices.ContainsFunc(lists, func(l frameworkList) bool { return l.table == sharedTable })
+	}
 	if err != nil {
 		return e, during("reading "+listTable+", or another tool's list", err)
 	}
-	e.minded = s.Level < len(p.Steps) && p.Steps[s.Level].Mindful && e.tables[activeRecords]
 	e.none = len(e.tables) == 0 || e.listed[p.beforeRow()]
 	e.altered, e.foreign = s.altered(e.listed), foreign(e.listed, p.Group)
 	rest := maps.Clone(e.listed)

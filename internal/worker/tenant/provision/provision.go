@@ -53,6 +53,8 @@ type Editor interface {
 	Load(ctx context.Context, dump io.Reader, file *fsutil.TempFile, size int64, how api.Import) (int64, error)
 	// Adopt refuses a file that needs what Paddock lacks, and rebuilds what another SQLite may have computed otherwise.
 	Adopt(ctx context.Context, file *fsutil.TempFile, size int64, how api.Import) (int64, error)
+	// RefuseList refuses a file that has a list of migrations for which nobody vouches.
+	RefuseList(ctx context.Context, file *fsutil.TempFile, size int64, how api.Import) (int64, error)
 	// Forget removes the traces of deleted rows from a template's tables.
 	Forget(ctx context.Context, file *fsutil.TempFile, size int64) (int64, error)
 }
@@ -196,6 +198,9 @@ func (p *Provisioner) receive(ctx context.Context, name string, body io.Reader, 
 		file.Size, err = p.Editor.Load(ctx, body, file.TempFile, file.Size, how)
 	} else {
 		file.Size, err = p.Editor.Adopt(ctx, file.TempFile, file.Size, how)
+	}
+	if err == nil && file.MayBeReplica {
+		file.Size, err = p.Editor.RefuseList(ctx, file.TempFile, file.Size, how)
 	}
 	if err != nil {
 		defer file.Close()

@@ -1,0 +1,17 @@
+# Knex ran a migration again that Paddock had applied
+
+Status: fixed
+Area: migrations
+Severity: loss
+
+**Found by** an independent tester (a model), before the release.
+
+**How it showed.** A migration to cents was given to Paddock as SQL, and `knex migrate:latest` then ran its original. So would Kysely, Sequelize and TypeORM have.
+
+**Cause.** [The guard](django-runs-paddocks-migration-again.md) knew four frameworks, and let every other pass.
+
+**Fix.** Any table that looks like a list of migrations, by its name or by a column, counts as one until the migration says that it isn't, or drops it. An empty one counts too. The cost is a line in each migration for an application that has such a table for another purpose.
+
+A list with a name of the user's choice, and only a column `name`, still passes for an ordinary table. Nothing could tell it from one. Refusing all changes of schema by clients once a tenant has migrations would have been closed altogether, but it breaks correct programs, and misses a migration that only changes rows.
+
+**Test.** `TestAMigrationIsRecordedForTheFrameworkThatCouldRunItAgain` in `e2e`.
