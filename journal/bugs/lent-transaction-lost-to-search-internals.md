@@ -1,17 +1,14 @@
-# A lent transaction is lost if it selects FTS5's internal values
+# A lent transaction was lost if it selected FTS5's internal values
 
-Status: open
+Status: fixed
 Area: transactions
 Severity: refusal
 
-- Symptom: A `COMMIT` gets `STREAM_EXPIRED`, and the writer logs that it lends the tenant no more
-- Trigger: A transaction that a standby runs selects the raw result of `fts5_locale()`, or the debugging query `'*reads'`
-- Remedy: Run it again, which succeeds. The tenant's transactions stay at its writer until it sleeps or moves
+An independent reviewer (a model) found it. A transaction that a standby ran selected the raw result of `fts5_locale()`, or the debugging query `'*reads'`. Its `COMMIT` got `STREAM_EXPIRED`, and nothing wrong was stored.
 
-An independent reviewer (a model) found it. Nothing wrong is stored, since the writer compares the answers.
+**Cause** Both values described the connection, so the borrower and the writer gave different ones. The first began with 16 random bytes of the connection's, and the second counted the pages that it had read.
 
-**Cause** Both values describe the connection, so the borrower and the writer give different ones. The first begins with 16 random bytes of the connection's, and the second counts the pages that it has read.
+**Fix** Those 16 bytes are now the same on every connection, and `'*reads'` gives 0. To look for them in the SQL wouldn't do, since the second can come as an argument.
+The cost is that a blob can be made to pass for a text with a locale. A client could already do that, by selecting the function's result first.
 
-**Why it stays** Applications pass the first to a full-text table, and don't select it. The second can come as an argument, so no look at the SQL finds it. [Two likelier cases](two-runs-of-a-statement-differ.md) are fixed.
-
-**Test** The expected failure [`lent_transaction_lost_to_search_internals.py`](../../openbugs/cases/lent_transaction_lost_to_search_internals.py).
+**Tests** `TestBothRunsOfARequestGetOneAnswer`. `TestEveryFunctionHasAClass` fails for a new function that nobody has classed, and `TestNoFunctionOrPragmaLosesALentTransaction` runs each function and PRAGMA in a lent transaction.

@@ -14,6 +14,6 @@ And an FTS5 table's hidden column, which has the table's name, counts the cursor
 **The fix** Such rowids come from the statement's chance, as `random()` does. FTS5's count starts again whenever no cursor is open. To number a cursor one above the open ones was rejected,
 since a closed cursor's number could then name another within one statement.
 
-Two values that exist to describe the connection [still differ](lent-transaction-lost-to-search-internals.md).
+Two values that exist to describe the connection [were mended later](lent-transaction-lost-to-search-internals.md).
 
 **Tests** `TestBothRunsOfARequestGetOneAnswer`.

@@ -52,8 +52,7 @@ func TestNoFunctionOrPragmaLosesALentTransaction(t *testing.T) {
 			return b.count() > before
 		}
 		borrowed := 0
-		// See journal/bugs/lent-transaction-lost-to-search-internals.md for the exception.
-		for _, function := range list(`SELECT DISTINCT name, narg, type = 'w' FROM pragma_function_list WHERE name <> 'fts5_locale'`) {
+		for _, function := range list(`SELECT DISTINCT name, narg, type = 'w' FROM pragma_function_list`) {
 			parts := strings.Split(function, ",")
 			count, _ := strconv.Atoi(parts[1])
 			counts := []int{count}

@@ -468,8 +468,10 @@ func TestBothRunsOfARequestGetOneAnswer(t *testing.T) {
 	const schema = `CREATE TABLE full(id INTEGER PRIMARY KEY); INSERT INTO full VALUES (9223372036854775807);
 		CREATE VIRTUAL TABLE search USING fts5(body); INSERT INTO search VALUES ('word')`
 	for name, sql := range map[string]string{
-		"a rowid that is drawn":   `INSERT INTO full DEFAULT VALUES RETURNING id`,
-		"a full-text cursor's id": `SELECT a.search, b.search, highlight(a.search, 0, '<', '>') FROM search('word') a, search('word') b`,
+		"a rowid that is drawn":     `INSERT INTO full DEFAULT VALUES RETURNING id`,
+		"a full-text cursor's id":   `SELECT a.search, b.search, highlight(a.search, 0, '<', '>') FROM search('word') a, search('word') b`,
+		"a text with a locale":      `SELECT hex(fts5_locale('en', 'word'))`,
+		"a search's count of reads": `SELECT search FROM search('*reads') UNION ALL SELECT rowid FROM search('word')`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			lending(t, schema, func(t *testing.T, tn *tenant, b *borrower) {

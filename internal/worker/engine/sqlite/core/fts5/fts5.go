@@ -807,6 +807,7 @@ func (m *Module) Xsqlite3_extension_init(v0, v1, v2 int32) int32 {
 		store32(mem, uint64(uint32(v3))+4, uint32(m.___table_base+int32(4)))
 		m._sqlite3_randomness(int32(16), v3+int32(56))
 		mem = *m.memory
+		clear(mem[uint32(v3)+56:][:16])
 		t3 := int32(load32(mem, uint64(uint32(v3))+56))
 		store32(mem, uint64(uint32(v3))+56, uint32(t3^int32(-115042451)))
 		t4 := int32(load32(mem, uint64(uint32(v3))+60))
@@ -4112,6 +4113,7 @@ func (m *Module) _fts5FilterMethod(v0, v1, v2, v3, v4 int32) int32 {
 									}
 									t28 := int32(load32(mem, uint64(uint32(v11))+16))
 									t29 := int64(int32(load32(mem, uint64(uint32(t28))+84)))
+									t29 = 0
 									store64(mem, uint64(uint32(v0))+64, uint64(t29))
 									v5 = int32(0)
 									goto l16

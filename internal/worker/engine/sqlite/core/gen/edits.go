@@ -315,6 +315,10 @@ var ftsPatches = []patch{
 	// it tells nothing of the connection's past, and two runs of a statement give the same.
 	{"_fts5OpenMethod", "store32($global+_, $cursor); store32($cursor+4, $others); @_ := load64($global+$count)",
 		"if $others == 0 {\nstore64(mem, uint64(uint32($global))+$count, 0)\n}"},
+	// For the same reason, the debugging query '*reads' gives 0, and the 16 bytes that mark a result of fts5_locale() are the same on every connection.
+	{"_fts5FilterMethod", "_sqlite3_strnicmp(___memory_base+_, _, 5) ... $reads := load32(_+_); @store64(v0+_, $reads)", "$reads = 0"},
+	{"Xsqlite3_extension_init", "_sqlite3_randomness(16, $global+$mark); @_ := load32($global+$mark)",
+		"clear(mem[uint32($global)+$mark:][:16])"},
 }
 
 // editFTS5 returns that package's code with its patches.
