@@ -137,3 +137,17 @@ func TestASessionKeepsItsKeysOffAndStopsNoOtherClientsCascade(t *testing.T) {
 
 	s.admin("POST /v1/tenants/acme/tokens", `{"read_only": true, "rebuild": true}`).is(http.StatusBadRequest).refused(api.BadRequest)
 }
+
+func TestAPoolGoesOnAfterAnEmptyTransactionIsLost(t *testing.T) {
+	t.Parallel()
+	eachPool(t, func(s querySite, tenant string, open func(string) *sql.DB) {
+		pool := open(s.token(tenant, ""))
+		tx, err := pool.BeginTx(s.t.Context(), nil)
+		s.must(err)
+		s.admin("POST /v1/tenants/"+tenant+"/move", fmt.Sprintf(`{"to": %q}`, s.show(tenant).Standbys[0])).is(http.StatusOK)
+		if err := tx.Commit(); tenant == "libsql" && !strings.Contains(fmt.Sprint(err), "STREAM_EXPIRED") {
+			s.t.Fatalf("the COMMIT gave %v", err)
+		}
+		s.executes(pool, "INSERT INTO p VALUES (2)", "")
+	})
+}

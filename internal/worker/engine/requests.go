@@ -117,6 +117,9 @@ func (p *pipeline) steps(index int, req *sqlcall.Request) error {
 				p.exec.loseTransaction(txn.ByMissedCommit)
 				p.exec.concluded = true
 			}
+			if marked && p.exec.state.Lost() && len(p.body.Requests) == 1 && req.Type == sqlcall.Execute && sqltext.Classify(step.SQL.Text) == sqltext.Commit {
+				p.exec.closed = true // an error can't make the mark even, so the pool must take another connection
+			}
 		} else {
 			return err
 		}
