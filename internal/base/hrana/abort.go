@@ -55,12 +55,19 @@ const Awaited = "^"
 
 // IsAwaited says whether the answer to a pipeline, as its worker has made it, ends with a baton that has that sign.
 func IsAwaited(answer []byte) bool {
+	return bytes.HasPrefix(bytes.TrimPrefix(openBaton(answer), []byte(Lent)), []byte(Awaited))
+}
+
+// openBaton returns the baton that ends such an answer, without its mark, or nil unless that mark is [Open].
+func openBaton(answer []byte) []byte {
 	rest, held := bytes.CutSuffix(answer, []byte(`","base_url":null}`))
 	if !held {
-		return false
+		return nil
 	}
-	mark, rest := CutMark(rest[bytes.LastIndexByte(rest, '"')+1:])
-	return mark == Open && bytes.HasPrefix(bytes.TrimPrefix(rest, []byte(Lent)), []byte(Awaited))
+	if mark, rest := CutMark(rest[bytes.LastIndexByte(rest, '"')+1:]); mark == Open {
+		return rest
+	}
+	return nil
 }
 
 // CutSpoilt takes what [CutMark] has left, and says whether a request that no writer saw has changed the stored SQL, or may have.

@@ -14,6 +14,7 @@ import (
 	"paddock/internal/base/loop"
 	"paddock/internal/base/mux"
 	"paddock/internal/base/patience"
+	"paddock/internal/base/timing"
 	"paddock/internal/clients/delivery"
 )
 
@@ -21,6 +22,7 @@ import (
 type clientCall struct {
 	delivery.Request
 	proxy      *Proxy
+	from       httpconn.Peer
 	sentBefore bool // the client has given it a key
 	rest       tail
 	to         mux.Answerer
@@ -40,7 +42,7 @@ func (p *Proxy) prepare(e *clientCall, in mux.Request[[]byte]) {
 func (e *clientCall) check(from httpconn.Peer) error {
 	// No worker could tell that the request is stale, as all are that a paused proxy finds when it wakes.
 	// A client with no key may have closed only its own half, as netcat does.
-	if e.sentBefore && from.HungUp() {
+	if e.from = from; e.sentBefore && from.HungUp() {
 		return api.Errorf(api.Unavailable, "the client has closed its connection, so this send wasn't passed on")
 	}
 	if err := e.proxy.answers.check(e.rest.tenant); err != nil && !e.SQL.InTransaction() {
@@ -61,9 +63,19 @@ func (e *clientCall) settle(reply *delivery.Reply, err error) error {
 	case e.rest.size() > 0:
 		reply.Stream, reply.Length = e.rest.after(reply.Body), int64(len(reply.Body))+e.rest.size()
 	}
+	if body := hrana.Disown(e.SQL, reply.Body, e.from); body != nil {
+		go e.proxy.disown(&delivery.Request{Kind: delivery.Pipeline, Method: http.MethodPost, Tenant: e.Tenant, Token: e.Token, Body: body})
+	}
 	reply.ID = e.Tag.ID
 	reply.WriterURL, reply.StandbyURLs = "", "" // so that a client that would go there stays with the proxy
 	return nil
+}
+
+// disown sends what [hrana.Disown] has made. If that fails, the transaction times out as any silent one does.
+func (p *Proxy) disown(r *delivery.Request) {
+	ctx, cancel := context.WithTimeout(context.Background(), timing.Hold)
+	defer cancel()
+	_, _ = p.sender.Send(ctx, r)
 }
 
 // refuse returns the answer to a request that has failed. unread, if not nil, follows its Body.

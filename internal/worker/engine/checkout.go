@@ -121,7 +121,7 @@ func (c *checkout) resume(b *baton.Baton, requests []sqlcall.Request) (*exchange
 // take moves a locked stream's session to the executor, and makes it agree with what the baton has told the client.
 func (c *checkout) take(s *stream, b *baton.Baton) {
 	x, vars := c.x, c.x.vars
-	if s.lateCopy = false; len(s.opener) > 0 {
+	if s.lateCopy, s.claimed = false, true; len(s.opener) > 0 {
 		x.engine.spent.add(xxh3.HashSeed(s.opener, x.db.serial), 0)
 	}
 	x.resume(s)
@@ -194,7 +194,17 @@ func (c *checkout) resent() (*exchange, error) {
 	if s.access != x.req.access() {
 		return nil, nil
 	}
+	s.claimed = true
 	return c.repeats(s)
+}
+
+// heedDisowning notes it if the request says that a stream's first answer has reached nobody.
+func (c *checkout) heedDisowning() {
+	if id, ok := hrana.Disowned(c.x.req.Body); ok {
+		if s := c.x.db.streams.find(id); s != nil && s.access == c.x.req.access() {
+			s.disowned.Store(true)
+		}
+	}
 }
 
 // needsWriter says whether the session has state that outlasts a transaction, and that no baton can carry.

@@ -54,6 +54,7 @@ func (t *streamTable) police(s *stream) {
 	if held.turn == reserved && (evicted || blocks && (idle >= reservedIdle || now-held.turnAt >= reservedTotal)) {
 		held.leaveTurn()
 	}
+	stalls := held.turn == writing && blocks && idle >= reservedIdle
 	forsaken := held.turn == writing && blocks && idle >= d.abandoned.limit(now)
 	if forsaken {
 		d.abandoned.add(now)
@@ -71,7 +72,9 @@ func (t *streamTable) police(s *stream) {
 	case idle >= limit:
 		d.engine.metrics.expired.Inc()
 		t.forfeit(s, txn.BySilence)
-	case forsaken, s.lateCopy && held.turn == writing && blocks && idle >= reservedIdle:
+	case stalls && s.disowned.Load() && !s.claimed:
+		t.expire(s, txn.ByBlocking) // so that a resend of its request begins afresh
+	case forsaken, stalls && s.lateCopy:
 		d.engine.metrics.expired.Inc()
 		t.forfeit(s, txn.ByBlocking)
 	case cancelled && s.inTransaction:

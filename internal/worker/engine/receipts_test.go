@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/worker/engine"
 )
 
@@ -266,6 +268,45 @@ func TestTransactionsThatEndedThemselvesLeaveTheirMemoryToOthers(t *testing.T) {
 			s := tn.stream().script(`BEGIN CONCURRENT`).script(balances)
 			s.want(`INSERT OR ROLLBACK INTO accounts VALUES (1, 0)`, "SQLITE_CONSTRAINT")
 		}
+	}
+}
+
+func TestADisownedBeginHoldsNobodyUpForLongUnlessItHasAClient(t *testing.T) {
+	for _, story := range []string{"disown", "resend disown", "disown resend", "continue disown", "disown continue", "stranger"} {
+		onFakeTime(t, func(t *testing.T, tn *tenant) {
+			s := tn.stream()
+			serve := func(req *engine.Request) []byte {
+				answer, _, err := tn.Serve(t.Context(), req, nil)
+				must(t, err)
+				return answer
+			}
+			begin := s.body(execute(`BEGIN IMMEDIATE`))
+			first := serve(tn.request("key", begin))
+			_, err := s.take(first)
+			must(t, err)
+			for step := range strings.FieldsSeq(story) {
+				switch step {
+				case "resend":
+					serve(tn.request("key", begin))
+				case "continue":
+					s.script(increment)
+				default:
+					req := tn.request("", hrana.Disown(sqlcall.Header{}, first, hungUp{}))
+					req.ReadOnly = step == "stranger"
+					serve(req)
+				}
+			}
+			start := time.Now()
+			tn.stream().script(increment)
+			if waited := time.Since(start); waited < time.Second != (story == "disown") {
+				t.Errorf("after %q the next write waited for %v", story, waited)
+			}
+			if story == "disown" {
+				_, err = s.take(serve(tn.request("key", begin)))
+				must(t, err)
+				s.script(increment).want(`COMMIT`, "")
+			}
+		})
 	}
 }
 

@@ -69,6 +69,7 @@ func (p *pipeline) serve(dst []byte) (reply, error) {
 	if err := p.decode(); err != nil {
 		return reply{}, err
 	}
+	p.checkout.heedDisowning()
 	b, err := p.checkout.read(p.body.Baton)
 	if errors.Is(err, baton.ErrForeign) {
 		// It may be the baton of the cluster whose backup this one was restored from, and the request may have committed there.

@@ -36,6 +36,9 @@ type stream struct {
 	// lateCopy says that the only request that it has had is one whose answer a client has already followed up. A slow
 	// worker may pass such a copy on long after the client has left it.
 	lateCopy bool
+	// claimed says that it has had another request, or its first one again.
+	claimed  bool
+	disowned atomic.Bool // see [hrana.Disown]
 
 	offered    *offered // while it may be lent
 	lent       *lending

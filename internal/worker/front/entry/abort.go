@@ -64,6 +64,14 @@ func (e *Entry) rollBack(ctx context.Context, tenant string, baton []byte) bool 
 	return err == nil
 }
 
+// disown tells the writer if an answer has its write turn, and will reach nobody. If that fails, the transaction times out as any silent one does.
+func (r *request) disown(answer []byte) {
+	if body := hrana.Disown(r.SQL, answer, r.from); body != nil {
+		notice := &call.Request{Tenant: r.Tenant, Op: r.Op, Grant: r.Grant, Meant: r.Meant, Body: body}
+		go r.entry.Router.Start(context.WithoutCancel(r.ctx), notice, func(call.Answer, error) {})
+	}
+}
+
 // abortUnread is abort for a request whose body hasn't been read, or not to its end.
 func (r *request) abortUnread(from Upload, err error) {
 	if len(r.body) == 0 {

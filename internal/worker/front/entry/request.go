@@ -46,6 +46,7 @@ type progress struct {
 	memoryHolder admit.MemoryHolder
 
 	caller     audit.Caller
+	from       call.Client // unlike Client, it is set whether or not the request has a key
 	began      time.Time
 	counted    bool // in Entry.underWay
 	resendable bool // the client gave it a key
@@ -65,7 +66,7 @@ func (e *Entry) newRequest(ctx context.Context, c *Call, done func(*Reply)) *req
 	}
 	r.entry, r.ctx, r.done, r.resendable, r.noStream = e, ctx, done, len(c.Key) > 0, c.NoStream
 	r.Op, r.Throttled, r.Report, r.Offer, r.Tag = c.Op, c.Throttled, c.Report, c.Offer, c.Tag.Named()
-	r.Clock = c.Clock
+	r.Clock, r.from = c.Clock, c.Client
 	r.Patience = min(cmp.Or(c.Patience, patience.OfToken(c.Token)), patience.Most)
 	r.Borrow = c.Borrow && c.Clock.Beside(readlease.ThisMachine()).Known()
 	if r.resendable { // any other client may have closed only its own half, as netcat does
@@ -146,6 +147,7 @@ func (r *request) conclude(answer call.Answer, err error) {
 		if hrana.IsAwaited(answer.Body) {
 			loop.Expect()
 		}
+		r.disown(answer.Body)
 		r.endAudit(nil)
 		r.end(r.whileKeyHolds(answer), nil)
 	}
