@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -16,7 +17,12 @@ import (
 	"paddock/internal/deploy/devcluster/devtest"
 )
 
-func TestAProxysSuccessorServesWhileItFinishes(t *testing.T) {
+func TestAProxysSuccessorServesWhileItFinishes(t *testing.T) { succeedProxy(t, false) }
+
+// Otherwise systemd would start no other.
+func TestAProxyThatStillServesASocketEndsWithItsSuccessor(t *testing.T) { succeedProxy(t, true) }
+
+func succeedProxy(t *testing.T, crashes bool) {
 	t.Parallel()
 	must := func(err error) {
 		t.Helper()
@@ -77,12 +83,21 @@ func TestAProxysSuccessorServesWhileItFinishes(t *testing.T) {
 	must(err)
 	_, err = fmt.Sscanf(string(notice[:n]), "MAINPID=%d", &successor)
 	must(err)
-	defer func() { must(syscall.Kill(successor, syscall.SIGKILL)) }()
+	kill := sync.OnceFunc(func() { must(syscall.Kill(successor, syscall.SIGKILL)) })
+	defer kill()
 
 	must(send("COMMIT"))
 	must(<-begun)
 	time.Sleep(500 * time.Millisecond) // in which a proxy with no successor would close it
 	webSocket.ask(`"type":"open_stream"`, "response_ok")
+	if crashes {
+		kill()
+		time.AfterFunc(time.Minute, func() { _ = old.Process.Kill() })
+		if err := old.Wait(); old.ProcessState.ExitCode() != 1 {
+			t.Errorf("the old proxy ended with %v", err)
+		}
+		return
+	}
 	must(webSocket.conn.CloseNow())
 	must(old.Wait())
 	must(send("SELECT"))

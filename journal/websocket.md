@@ -22,7 +22,7 @@ Over HTTP, what a client sends in one breath is one pipeline. Here it is several
 - **A lone `BEGIN`, PRAGMA or temporary table.** Such a request is [refused because its own close would undo it](closing-streams.md). Over WebSocket that close may come after the answer.
   So the writer judges each stream's first request as if a close followed. If it refuses, it ends the stream, so that nothing runs which was sent behind. Otherwise the stream goes on.
   A transaction that a library begins for itself is exempt. Both clients send that `BEGIN` in a batch or with `want_rows: false`, while their `execute()` always asks for rows.
-- **Requests behind a refused one.** If a `BEGIN` gets `OVERLOADED`, an `INSERT` that was sent behind it must not commit alone. So a refusal outside a transaction ends its stream.
+- **Requests behind a refused one.** If a `BEGIN` gets `OVERLOADED`, an `INSERT` that was sent behind it must not commit alone. So a refusal outside a transaction ends its stream, [unless nothing can count on it](bugs/knex-fails-for-good-after-one-refusal.md).
 - **A stream whose baton is null** stays failed. Starting afresh would send what was meant for a temporary table to the real one.
 
 | Option | Outcome |

@@ -35,10 +35,12 @@ type proxyPorts struct {
 	listeners []net.Listener
 	kept      bool        // systemd holds the first
 	succeeded atomic.Bool // a successor is running
+	left      atomic.Bool // this proxy has been told to stop
 }
 
 // leave says what becomes of the clients' port. It leaves the others to any successor at once.
 func (p *proxyPorts) leave() proxy.Port {
+	p.left.Store(true)
 	switch {
 	case p.succeeded.Load():
 		for _, listener := range p.listeners[1:] {
@@ -80,7 +82,9 @@ func (p *proxyPorts) takeOver(logger *slog.Logger) error {
 	signal.Notify(asked, syscall.SIGUSR2)
 	go func() {
 		for range asked {
-			logger.Warn("the proxy that was to take this one's place has ended", "error", p.runSuccessor())
+			if !p.left.Load() {
+				p.noteEnd(p.runSuccessor(), logger)
+			}
 		}
 	}()
 	if predecessor() == 0 || predecessor() != os.Getppid() {
@@ -90,6 +94,16 @@ func (p *proxyPorts) takeOver(logger *slog.Logger) error {
 		return fmt.Errorf("telling systemd of the new proxy: %w", err)
 	}
 	return syscall.Kill(predecessor(), syscall.SIGTERM)
+}
+
+// noteEnd follows a successor's end. systemd isn't the parent of one whose predecessor still serves sockets,
+// so it learns of a crash only when that has gone too.
+func (p *proxyPorts) noteEnd(failure error, logger *slog.Logger) {
+	if !p.left.Load() {
+		logger.Warn("the proxy that was to take this one's place has ended", "error", failure)
+	} else if failure != nil {
+		os.Exit(1) // and so does any predecessor of its own
+	}
 }
 
 // runSuccessor runs the program as it is on the disk now.

@@ -1,17 +1,26 @@
-# After one refused call, Knex fails every call
+# After one refused call, Knex failed every call
 
-Status: open
+Status: fixed
 Area: clients
 Severity: outage
 
-- Symptom: Knex fails every call with `STREAM_EXPIRED` until the application restarts
-- Trigger: One of its calls outside a transaction was refused, as with `CONFLICT` or `OVERLOADED`
-- Remedy: Destroy that Knex instance, and make a new one
-
 **Found** by an independent tester (a model), with a tenant whose migration had failed.
 
-**Cause** A refusal outside a transaction ends its WebSocket stream, since requests that count on a refused `BEGIN` may be on their way. Knex has one stream, and never replaces it.
+**How it showed** One write rightly got `CONFLICT`. Every later call got `STREAM_EXPIRED`, until the application restarted.
 
-**Not tried yet** A stream could go on if the refused requests were only queries and writes of rows. After a refused `BEGIN`, it could go on at the next `BEGIN` or `ROLLBACK`.
+**Cause** Any refusal outside a transaction ended its WebSocket stream, since requests that count on a refused `BEGIN` may be on their way. Knex has one stream, and never replaces it.
 
-**Test** The case of this name in `openbugs`.
+**Fix** The socket looks at every request that it refuses or drops, and the worst decides.
+
+| The request | Its stream |
+|---|---|
+| A query, or a write of rows that surely wasn't applied | Goes on, as after an error of SQLite's |
+| A `BEGIN`, or another statement of a transaction's control | Runs nothing until a `ROLLBACK`, or Knex's own `BEGIN;`, as in [a lost transaction](knex-stays-in-transaction-after-failed-commit.md) |
+| A write that may have been applied | Ends. That write could land after later ones, and `last_insert_rowid()` would deny it |
+| Anything else, or any request of a session that the writer holds | Ends. Later statements may count on its PRAGMA or its temporary table |
+
+The cost is that a write which was sent behind a refused write, outside any transaction, may now run. [Knex still keeps a stream that has ended](knex-keeps-broken-connection.md).
+
+**Rejected** A request that reuses the refused one's id proves that the client has had the error, so everything after it could run. But the driver's `serialize()` sends its next statement after an error too, which would commit alone.
+
+**Tests** `TestAStreamGoesOnAfterARefusalOnlyWhereNothingCanCountOnIt`, and `TestKnexGoesOnAfterARefusal` with the real client.

@@ -1,17 +1,20 @@
-# After a proxy's reload, Knex fails every call
+# After a proxy's reload, Knex failed every call
 
-Status: open
+Status: fixed
 Area: clients
 Severity: outage
 
-- Symptom: Knex fails every call with "Client is closed" until the application restarts
-- Trigger: Its WebSocket is closed, by a stop of its proxy or worker, or 75 s after the proxy's reload
-- Remedy: Destroy that Knex instance, and make a new one
-
 **Found** by an independent tester (a model).
 
-**Cause** The old proxy waits for `@libsql/client` to change sockets, and then closes those that remain. `@libsql/sqlite3`, on which Knex runs, never opens another.
+**How it showed** From 75 s after a reload, every call failed with "Client is closed", until the application restarted.
 
-**Not tried yet** The old proxy could keep a socket that is in use, or pass it to the new one. Neither helps after a stop.
+**Cause** The old proxy waited for `@libsql/client` to change sockets, and then closed those that remained. `@libsql/sqlite3`, on which Knex runs, never opens another.
 
-**Test** The case of this name in `openbugs`, which stops the proxy.
+**Fix** After those 75 s it closes only the sockets that have no open stream. It serves the others until their clients close them. This holds for a reload from a proxy that has the fix, and [not for a stop](knex-keeps-broken-connection.md).
+
+The cost is that an old release can go on running beside the new one, for as long as such an application does. It is also the new proxy's parent meanwhile, so systemd wouldn't hear of that one's crash. The old proxy therefore exits at once if its successor fails.
+It can't tell a successor that was replaced in turn from one that somebody stopped by its process id, and stays after both. None of this was tried under a real systemd.
+
+**Rejected** To pass the socket to the new proxy would need a format for its streams, texts and TLS state that every later release reads.
+
+**Tests** `TestAReplacedServerKeepsASocketWhileItHasAStream`, `TestAServerLingersForASocketThatWontLeave` and `TestAProxyThatStillServesASocketEndsWithItsSuccessor`.

@@ -5,8 +5,8 @@ Area: clients
 Severity: outage
 
 - Symptom: Knex's calls fail with `STREAM_EXPIRED` until its next transaction
-- Trigger: A move or a failover lost its transaction just before the `COMMIT`
-- Remedy: Call `db.raw("ROLLBACK")` after that error
+- Trigger: Its pool doesn't check its connection, and its `BEGIN` was refused, or a move or a failover lost its transaction just before the `COMMIT`
+- Remedy: [Have its pool check the connection](../../docs/applications/clients/knex.md)
 
 An independent tester (a model) found it, with `@libsql/knex-libsql`. A move came between a transaction's last statement and its `COMMIT`. All later calls got `STREAM_EXPIRED`, for good.
 
@@ -20,4 +20,4 @@ An independent tester (a model) found it, with `@libsql/knex-libsql`. A move cam
 **Why the server can't do the rest** A third developer (a model) recorded two programs: Knex, going on to an unrelated write, and one on Knex's own driver, `@libsql/sqlite3`, that goes on with its transaction after the failed `COMMIT;`.
 Their six requests were equal but for the batons, in headers and bodies. The first needs its write to run, and the second needs it refused. Closing the stream doesn't help, since that is the state in which Knex failed for good.
 
-**To avoid it,** call `db.raw("ROLLBACK")` when a transaction fails with `STREAM_EXPIRED`.
+**To avoid it,** have the pool check its connection, as `TestKnexsPoolReplacesAConnectionThatItValidates` does through a lost `COMMIT`.

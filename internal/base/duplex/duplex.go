@@ -38,6 +38,7 @@ const (
 	Full                   // nothing has arrived lately, and other clients wait for a place
 	Stalled                // the client has stopped reading
 	Stopping               // the server is about to stop
+	Replaced               // another server has the port, and this one stays only for sessions that couldn't move there
 )
 
 // A Conn is one end of a connection. It is safe for concurrent use, and must be closed.

@@ -134,13 +134,30 @@ func (s *Server) EndTransactions(ctx context.Context) {
 	}
 }
 
-// Linger stops listening, but serves upgraded connections until their clients close them, or ctx ends.
+// Linger stops listening, but serves upgraded connections until their clients close them. Once ctx has ended,
+// it waits only for those that won't leave a server which is [duplex.Replaced], for however long they stay.
 func (s *Server) Linger(ctx context.Context) {
-	if l := s.clients.Load(); l != nil {
-		_ = l.Close() // it fails only if it is closed already
-		l.grace = fullGrace
-		l.dismissUntil(ctx, func() bool { return len(l.places) == 0 })
+	l := s.clients.Load()
+	if l == nil {
+		return
 	}
+	_ = l.Close() // it fails only if it is closed already
+	l.grace = fullGrace
+	l.dismissUntil(ctx, func() bool { return len(l.places) == 0 })
+	for ; l.offerToLeave(); time.Sleep(hangUpPoll) {
+		l.dismiss()
+	}
+}
+
+// offerToLeave says whether any upgraded connection is left.
+func (l *listener) offerToLeave() (left bool) {
+	for c := range suspects(&l.lodgers) {
+		if t := c.onLoop.Load(); t != nil {
+			t.guest.Leave(duplex.Replaced)
+		}
+		left = true
+	}
+	return left
 }
 
 // Shutdown stops listening, and waits for the requests under way until ctx ends.

@@ -121,6 +121,60 @@ func TestAServerWindsDownThoughASlowSocketKeepsComingBack(t *testing.T) {
 	}
 }
 
+// A keptGuest stays until it is given a byte.
+type keptGuest struct {
+	slowGuest
+	asked chan duplex.Notice
+}
+
+func (g keptGuest) Receive(in []byte) int {
+	if len(in) > 0 {
+		g.Finish()
+	}
+	return len(in)
+}
+
+func (g keptGuest) Leave(why duplex.Notice) { g.asked <- why }
+
+func TestAServerLingersForASocketThatWontLeave(t *testing.T) {
+	t.Parallel()
+	port, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	asked := make(chan duplex.Notice, 1000)
+	s := NewServer(Config{Logger: slog.New(slog.DiscardHandler), Handle: func(x *fasthttp.RequestCtx, _ *Body) error {
+		Upgrade(x, "welcome\n", func(c *duplex.Conn) duplex.Guest { return keptGuest{slowGuest{c}, asked} })
+		return nil
+	}})
+	go func() { _ = s.Serve(port) }()
+	c, err := net.Dial("tcp", port.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	_, _ = io.WriteString(c, "GET / HTTP/1.1\r\nHost: a\r\n\r\n")
+	if _, err := bufio.NewReader(c).ReadString('\n'); err != nil {
+		t.Fatal(err)
+	}
+	over, cancel := context.WithCancel(t.Context())
+	cancel()
+	left := make(chan struct{})
+	go func() { s.Linger(over); close(left) }()
+	for range 2 {
+		select {
+		case <-left:
+			t.Fatal("the server has left the socket")
+		case why := <-asked:
+			if why != duplex.Replaced {
+				t.Fatalf("the socket got the notice %d", why)
+			}
+		}
+	}
+	_, _ = io.WriteString(c, "x")
+	<-left
+}
+
 // The listener may take a connection for idle just as a request begins to arrive.
 func TestARequestThatAStopCutsShortMayBeSentAgain(t *testing.T) {
 	t.Parallel()

@@ -154,7 +154,7 @@ func (s *socket) mayStop() bool {
 		return false
 	}
 	for _, st := range s.streams {
-		if len(st.queue) > 0 || len(st.baton) == 0 && !st.expired {
+		if len(st.queue) > 0 || len(st.baton) == 0 && st.bar != expired {
 			return s.finishing
 		}
 	}

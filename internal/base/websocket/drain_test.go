@@ -26,6 +26,20 @@ func TestAStoppingServerLetsTransactionsFinish(t *testing.T) {
 	})
 }
 
+func TestAReplacedServerKeepsASocketWhileItHasAStream(t *testing.T) {
+	onSocket(t, func(r *rig) {
+		r.pongs = true
+		r.open(1)
+		r.guest.Leave(duplex.Replaced)
+		time.Sleep(2 * drainAtMost)
+		r.say(execute(1, 1, "SELECT 1"), ask(2, "close_stream", 1, ""))
+		r.call("SELECT 1").answer("", "1", "0")
+		r.hear(`"result":1`, "close_stream")
+		r.guest.Leave(duplex.Replaced)
+		r.hearClose(codeGoingAway, "were not run")
+	})
+}
+
 func TestAStoppingServerSendsItsLastAnswersWithTheClose(t *testing.T) {
 	onSocket(t, func(r *rig) {
 		r.pongs = true

@@ -62,8 +62,10 @@ func (s *socket) Leave(why duplex.Notice) {
 	switch {
 	case why == duplex.Stalled:
 		s.hangUp(closeUnread)
-	case why == duplex.Stopping && !s.draining:
-		s.beginDrain()
+	case why == duplex.Stopping, why == duplex.Replaced && len(s.streams) == 0: // a client that keeps a stream opens no other socket
+		if !s.draining {
+			s.beginDrain()
+		}
 	case why == duplex.Full && s.atRest(), why == duplex.Idle && s.claimed > 0 && len(s.streams)+s.calls == 0:
 		s.leave(closeIdle)
 	}

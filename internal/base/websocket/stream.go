@@ -17,7 +17,6 @@ var (
 	errNoStream    = api.Errorf(api.BadRequest, "the stream isn't open")
 	errManyStreams = api.Errorf(api.Overloaded, "a socket can have %d open streams", maxStreams)
 	errHasCursor   = api.Errorf(api.BadRequest, "the stream has an open cursor: close that first")
-	errExpired     = api.Errorf("STREAM_EXPIRED", "the stream has ended, with whatever it held: open a new one")
 )
 
 // A request is one that must reach the writer.
@@ -47,7 +46,7 @@ type stream struct {
 
 	closing, closeSent, closed bool
 	closeID                    int32
-	expired                    bool
+	bar                        bar
 }
 
 func (s *socket) openStream(m *hrana.Message) *closure {
@@ -124,12 +123,10 @@ func (st *stream) nextCall() call {
 		return call{}
 	}
 	closing := st.closing || st.leaving != nil
-	switch {
-	case st.leaving != nil:
+	if st.leaving != nil {
 		st.dropUnrun()
-	case st.expired:
-		st.drop(len(st.queue), errExpired)
 	}
+	st.dropBarred()
 	switch {
 	case len(st.queue) == 0 && !closing:
 	case len(st.queue) == 0 && (st.closeSent || !hrana.Held(st.baton)):
@@ -219,7 +216,9 @@ func (st *stream) drop(n int, why *api.Error) {
 
 func (st *stream) setBaton(baton []byte) {
 	st.held += len(baton) - len(st.baton)
-	st.baton, st.expired = baton, len(baton) == 0
+	if st.baton = baton; len(baton) == 0 {
+		st.bar = expired
+	}
 }
 
 // endCall lets the stream go on.
@@ -227,24 +226,6 @@ func (st *stream) endCall() {
 	st.busy, st.sent = false, 0
 	st.calls--
 	st.wake()
-}
-
-// refused ends a call that has no results. Inside a transaction that happens only if it may have committed.
-//
-// Requests that count on the call may still be on their way, and nothing tells those from a retry. So they find
-// their transaction lost, or else their stream ended.
-func (st *stream) refused(call trace.ID, why *api.Error) {
-	for i := range st.sent {
-		st.queue[i].call = call
-	}
-	if st.inTransaction() {
-		st.baton[0] = byte(hrana.Aborted)
-	} else {
-		st.expired = true
-	}
-	st.drop(st.sent, why)
-	st.drop(len(st.queue), api.Errorf(api.Unavailable, "the request was not run, since an earlier one of its stream was refused with %v", why))
-	st.endCall()
 }
 
 func (st *stream) end() {

@@ -31,6 +31,7 @@ const (
 	readyWait  = time.Second
 	stopWait   = 45 * time.Second // more than a request's default limit on SQL time
 	// @libsql/client changes sockets by itself, with no error, at its first call after a socket's first minute.
+	// After that only the sockets with an open stream stay.
 	socketWait = 75 * time.Second
 )
 

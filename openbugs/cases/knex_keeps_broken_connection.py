@@ -28,7 +28,7 @@ def check(w: World) -> Verdict:
             return application.stdout.readline().strip()
 
         assert query() == "ok"
-        if not w.control:  # a reload closes the socket in the same way, 75 s later
+        if not w.control:
             proxy.kill(signal.SIGTERM)
             proxy.start()
             assert until(proxy.is_ready, 30)
