@@ -9,7 +9,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, not fixed |
 |---|---|---|---|---|---|---|---|
 | [sql](#sql) | 36 | 48 | 0 | 19 | 29 | 9 | 5 |
-| [transactions](#transactions) | 20 | 33 | 0 | 9 | 24 | 1 | 3 |
+| [transactions](#transactions) | 20 | 33 | 0 | 9 | 24 | 1 | 1 |
 | [migrations](#migrations) | 84 | 23 | 0 | 19 | 11 | 8 | 1 |
 | [imports](#imports) | 9 | 20 | 0 | 1 | 8 | 1 | 0 |
 | [tenants](#tenants) | 19 | 28 | 15 | 0 | 9 | 7 | 1 |
@@ -19,7 +19,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [cluster](#cluster) | 6 | 4 | 0 | 33 | 1 | 4 | 2 |
 | [access](#access) | 2 | 6 | 50 | 7 | 11 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 40 | 11 | 7 | 2 |
-| [clients](#clients) | 54 | 64 | 3 | 37 | 38 | 16 | 25 |
+| [clients](#clients) | 54 | 64 | 3 | 38 | 38 | 16 | 24 |
 | [operations](#operations) | 8 | 29 | 2 | 16 | 3 | 17 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 11 | 0 |
 
@@ -234,7 +234,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A request waits without end behind its stream's cursor](request-waits-behind-its-cursor.md) |
 | outage | [A `ROLLBACK` after a missed answer leaves the write turn taken](rollback-with-old-baton-keeps-turn.md) |
 | outage | [Concurrent transactions that have rolled themselves back keep their room, and their tenant can begin no other](rolled-back-streams-refuse-transactions.md) |
-| outage, **open** | [A queued `BEGIN` that times out behind the proxy stops its tenant's writes for 5 s](timeout-behind-proxy-stalls-tenant.md) |
+| outage | [A queued `BEGIN` that timed out behind the proxy stopped its tenant's writes for 5 s](timeout-behind-proxy-stalls-tenant.md) |
 | refusal | [With `--concurrent`, BEGIN IMMEDIATE after a PRAGMA fails on any unrelated commit](begin-immediate-after-pragma-takes-no-turn.md) |
 | refusal | [Blind inserts and increments conflict when their table has an ordinary trigger](blind-inserts-conflict.md) |
 | refusal | [Blind inserts and increments now conflict, when the transaction that inserted first commits second](blind-writes-conflict.md) |
@@ -247,7 +247,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A lent transaction took the rowid of an open concurrent one](lent-insert-takes-reserved-rowid.md) |
 | refusal | [A search with an `IN` list got two plans, and so lost a lent transaction](lent-search-query-gets-two-plans.md) |
 | refusal | [After a write to `sqlite_stat1`, a lent transaction's two runs got different plans](lent-transaction-lost-after-statistics-edit.md) |
-| refusal, **open** | [A lent transaction is lost if it selects FTS5's internal values](lent-transaction-lost-to-search-internals.md) |
+| refusal | [A lent transaction was lost if it selected FTS5's internal values](lent-transaction-lost-to-search-internals.md) |
 | refusal | [A cursor that is closed early loses its transaction](libsql-get-of-long-result-loses-transaction.md) |
 | refusal | [A keyed transaction that is lost to a move uses up its key, and can never be run again](lost-keyed-transaction-never-reruns.md) |
 | refusal | [Abandoned transactions that were patient made their tenant pass for swamped](patient-abandoned-transactions-swamp-tenant.md) |
@@ -1203,8 +1203,9 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [Change feeds took the connections of other calls, and kept a proxy from stopping](feeds-take-the-connections.md) |
 | outage | [retryingFetch never resent a large request that a gateway had swallowed](js-swallowed-request-is-never-resent.md) |
 | outage | [On Node 20, `sendTimeoutMs` never fired once garbage had been collected](js-timeout-never-fires.md) |
-| outage, **open** | [After one refused call, Knex fails every call](knex-fails-for-good-after-one-refusal.md) |
-| outage, **open** | [After a proxy's reload, Knex fails every call](knex-fails-for-good-after-proxy-reload.md) |
+| outage | [After one refused call, Knex failed every call](knex-fails-for-good-after-one-refusal.md) |
+| outage | [After a proxy's reload, Knex failed every call](knex-fails-for-good-after-proxy-reload.md) |
+| outage, **open** | [Knex keeps a connection that has broken](knex-keeps-broken-connection.md) |
 | outage, **open** | [After a transaction is lost at its COMMIT, Knex fails its calls until its next transaction](knex-stays-in-transaction-after-failed-commit.md) |
 | outage | [A large view or a wide table stops a tenant's feed for good](large-view-stops-feed-for-good.md) |
 | outage, **client** | [A sync of libSQL doesn't end while its tenant is busy](libsql-sync-of-busy-tenant-never-ends.md) |
