@@ -29,6 +29,8 @@ const (
 	HeaderRun = "Paddock-Run"
 	// HeaderFromBackup carries [Import.FromBackup]. It is no parameter, since a worker of 0.5.0 refuses those that it doesn't know.
 	HeaderFromBackup = "Paddock-From-Backup"
+	// HeaderRevives carries [Import.Revives].
+	HeaderRevives = "Paddock-Revives"
 	// HeaderBorrow says that an SQL request may begin a transaction, whose next requests would come to the same worker. If that is
 	// a standby, it may then run them itself.
 	HeaderBorrow = "Paddock-Borrow"

@@ -20,6 +20,31 @@ type Stored struct {
 	// These are only set for a deleted tenant that is kept for its tags or for a legal hold.
 	DeletedAt time.Time `json:"deleted_at,omitzero"`
 	OnlyTags  bool      `json:"only_tags,omitempty"`
+	Revived   bool      `json:"revived,omitempty"` // it has been brought back, and so keeps its tags that have no end
+}
+
+// A Fate says what has become of the tenants that have had a name, and so what a backup may give up of them.
+type Fate struct {
+	// Tenants has the id of each that storage has any trace of.
+	Tenants map[string]string `json:"tenants"`
+	// MayHaveLost says that some of those may have gone back. Otherwise all that they lack was removed by right.
+	MayHaveLost bool `json:"may_have_lost,omitempty"`
+	// Waivers is empty under a legal hold.
+	Waivers Waivers `json:"waivers,omitzero"`
+}
+
+// The values of [Fate.Tenants].
+const (
+	FateAlive   = "alive"
+	FateDeleted = "deleted"
+	FateRevived = "revived" // deleted, and then brought back as a new tenant
+)
+
+// Waivers has the last times at which the operator gave up tags of a name. Each covers those that were made before it.
+type Waivers struct {
+	Tags    map[string]time.Time `json:"tags,omitempty"`   // by their names
+	Endless time.Time            `json:"endless,omitzero"` // those with no end, by a purge
+	All     time.Time            `json:"all,omitzero"`     // every tag, and the keys
 }
 
 // A StoredFile is one of the immutable files beneath a name.

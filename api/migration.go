@@ -129,6 +129,8 @@ type Import struct {
 	AllowMissing bool
 	// FromBackup, as [HeaderFromBackup], says that the file is a tenant's, so that AllowMissing declares nothing that the tenant hadn't.
 	FromBackup bool
+	// Revives, as [HeaderRevives], is the id of the name's earlier tenant whose backup the file is. Its tags then stay, as after an undelete.
+	Revives string
 	// WithKeys says that the file follows the idempotency keys of the name's earlier tenant, as `paddock backup restore` sends them.
 	WithKeys bool
 	// KMS, as ?kms=, encrypts the tenant from the start, under a master key of its own. It needs the admin token.

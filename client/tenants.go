@@ -74,6 +74,9 @@ func (c *Client) upload(ctx context.Context, path string, how api.Import, conten
 	if how.FromBackup {
 		header.Set(api.HeaderFromBackup, "true")
 	}
+	if how.Revives != "" {
+		header.Set(api.HeaderRevives, how.Revives)
+	}
 	send := func(content io.Reader) error {
 		return c.call(ctx, &delivery.Request{Method: http.MethodPut, Path: path + importQuery(how), Header: header, Upload: content}, nil, out)
 	}

@@ -31,6 +31,7 @@ func (conn *connection) snapshotCommand(cmd *cobra.Command, run func(*cobra.Comm
 // copyCommand completes a command that takes one tenant, its second argument, out of a snapshot.
 func (conn *connection) copyCommand(cmd *cobra.Command, hasCluster bool, run func(*cobra.Command, backup.Copy, []string) error) *cobra.Command {
 	point := addPointFlags(cmd)
+	id := cmd.Flags().String("id", "", "take the name's tenant with this `id`, which may be a deleted one that a legal hold or a tag keeps")
 	return conn.snapshotCommand(cmd, func(cmd *cobra.Command, place backup.Place, s *backup.Snapshot, args []string) (err error) {
 		var c *client.Client
 		if hasCluster {
@@ -50,7 +51,11 @@ func (conn *connection) copyCommand(cmd *cobra.Command, hasCluster bool, run fun
 		if err != nil {
 			return err
 		}
-		return errors.Join(r.Read(cmd.Context(), args[0], at, func(c backup.Copy) error { return run(cmd, c, args) }), r.Close())
+		use := func(c backup.Copy) error { return run(cmd, c, args) }
+		if *id != "" {
+			return errors.Join(r.ReadByID(cmd.Context(), args[0], *id, at, use), r.Close())
+		}
+		return errors.Join(r.Read(cmd.Context(), args[0], at, use), r.Close())
 	})
 }
 
@@ -157,14 +162,15 @@ tenant, as after an import: it needs new tokens, and its history starts again. U
 			return err
 		}
 		name := cmp.Or(*as, args[0])
+		how := api.Import{Has: has, Hold: has == "" || tenant.Held, MaxBytes: tenant.Size, Limits: tenant.Limits, AllowMissing: true, FromBackup: true}
 		var legacy func(context.Context) io.ReadCloser
 		if name == args[0] {
+			how.Revives = tenant.ID()
 			if legacy, err = tenant.Legacy(); err != nil {
 				return err
 			}
 		}
 		metered, stop := showReading(cmd, "Restoring", tenant, tenant.Size)
-		how := api.Import{Has: has, Hold: has == "" || tenant.Held, MaxBytes: tenant.Size, Limits: tenant.Limits, AllowMissing: true, FromBackup: true}
 		how.Group, how.Branch = cmp.Or(*into, tenant.Group), tenant.Branch && has == ""
 		how.KMS, err = masterOfCopy(cmd.Context(), c, tenant, how.Group)
 		upload := io.Reader(metered)

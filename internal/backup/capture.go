@@ -114,7 +114,7 @@ func (c *capture) try(ctx context.Context) (entry, error) {
 	if err != nil {
 		return entry{}, err
 	}
-	e, err := newEntry(row{Name: c.name, Head: stored.Head, Log: stored.Log, Checked: true, DeletedAt: stored.DeletedAt, OnlyTags: stored.OnlyTags})
+	e, err := newEntry(row{Name: c.name, Head: stored.Head, Log: stored.Log, Checked: true, DeletedAt: stored.DeletedAt, OnlyTags: stored.OnlyTags, Revived: stored.Revived})
 	if err != nil {
 		return entry{}, err
 	}

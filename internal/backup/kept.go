@@ -163,7 +163,7 @@ func (p keptPass) copyOf(ctx context.Context, stored *api.Stored, was entry) (ro
 	if was.head.Tenant != listed.head.Tenant {
 		base = entry{}
 	}
-	if err != nil || p.unchanged(base, listed) {
+	if err != nil || p.unchanged(base, listed) && base.Revived == stored.Revived {
 		return was.row, err
 	}
 	is, err := p.captureKept(ctx, listed, base)
@@ -172,11 +172,18 @@ func (p keptPass) copyOf(ctx context.Context, stored *api.Stored, was entry) (ro
 		return p.unlisted(ctx, was)
 	case err != nil && !errors.Is(err, errPartlyKept):
 		return was.row, err
-	case was.Name != "" && p.record.MayHaveLost(deleted.NameIn(was.Name)) && p.auditor.dropsTags(ctx, is, was):
-		was.Name = deleted.NameIn(was.Name)
+	}
+	p.follow(ctx, was, is)
+	return is.row, err
+}
+
+// follow sets a copy aside, if storage may have gone back, and the one that takes its place lacks tags, or commits that a legal hold keeps.
+func (p keptPass) follow(ctx context.Context, was, is entry) {
+	name := deleted.NameIn(was.Name)
+	if name != "" && p.record.MayHaveLost(name) && (p.auditor.dropsTags(ctx, is, was) || p.record.LegalHolds[name] != nil && !was.OnlyTags && p.auditor.drops(ctx, is, was)) {
+		was.Name = name
 		p.drop(was)
 	}
-	return is.row, err
 }
 
 // unlisted lets a copy go only if the cluster has given that tenant up by right, or if it has nothing that must be kept.
@@ -193,10 +200,16 @@ func (p keptPass) unlisted(ctx context.Context, was entry) (row, error) {
 	if err != nil && !errors.Is(err, errNotListed) {
 		return was.row, err
 	}
-	lost, err := lostTags(ctx, p.place, p.record, p.now, was, live)
-	if held := p.record.LegalHolds[name] != nil && live.head.Tenant != was.head.Tenant; err != nil {
+	lost, err := tagJudge{p.place, p.record, p.now}.lost(ctx, live, was, func(tag tags.Tag) bool { return endless(tag) && !tag.Group && !was.Revived })
+	if err == nil {
+		lost, err = p.cluster.unwaived(ctx, was, lost)
+	}
+	if alive := live.head.Tenant == was.head.Tenant; err != nil {
 		return was.row, err
-	} else if len(lost) == 0 && !held {
+	} else if len(lost) == 0 && (alive || p.record.LegalHolds[name] == nil) {
+		if alive {
+			p.follow(ctx, was, live)
+		}
 		return row{}, nil
 	}
 	switch refusal := p.cluster.askKept(ctx, was); {
@@ -206,7 +219,7 @@ func (p keptPass) unlisted(ctx context.Context, was entry) (row, error) {
 		return was.row, refusal
 	}
 	if _, said := p.lastCopies.LoadOrStore(was.head.Tenant, true); !said {
-		p.log.Warn("storage has lost a deleted tenant that is still to be kept, so the backup keeps the last copy", "tenant", name, "tags", lost)
+		p.log.Warn("storage has lost a deleted tenant that is still to be kept, so the backup keeps the last copy", "tenant", name, "tags", len(lost))
 	}
 	return was.row, nil
 }
@@ -361,17 +374,21 @@ func judgeTags(ctx context.Context, read pagefile.ReadFunc, now, passed pagefile
 }
 
 // heldIn returns the name of a tenant under a legal hold of which a snapshot may have something that later ones lack, or "".
-// Those that follow the hold have nothing of the kind, since the cluster keeps everything from then on.
-func heldIn(ctx context.Context, place Place, id string, holds map[string]*api.LegalHold) (string, error) {
-	if len(holds) == 0 {
+// One that follows the hold has nothing of the kind, since the cluster keeps everything from then on, unless the name has had a loss since.
+func heldIn(ctx context.Context, place Place, id string, record *cluster.Record) (string, error) {
+	if len(record.LegalHolds) == 0 {
 		return "", nil
 	}
 	s, err := loadSnapshot(ctx, place, snapshotKey(id))
 	if err != nil {
 		return "", err
 	}
-	for name, hold := range holds {
-		if s.Aside != nil && !slices.Contains(s.Aside, name) || s.Aside == nil && s.Time.After(hold.Since) {
+	then, err := recordOf(s.Cluster)
+	if err != nil {
+		return "", err
+	}
+	for name, hold := range record.LegalHolds {
+		if s.Aside != nil && !slices.Contains(s.Aside, name) || s.Aside == nil && s.Time.After(hold.Since) && then.Era(name) == record.Era(name) {
 			continue
 		}
 		_, err := s.find(ctx, place, name)

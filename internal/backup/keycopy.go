@@ -220,14 +220,6 @@ func (c keyCopier) lostAmong(ctx context.Context, p keyPlace, unlisted map[uint6
 	}); err != nil {
 		return lost, err
 	}
-	source, err := c.cluster.describe(ctx, "cluster")
-	if err != nil {
-		return lost, err
-	}
-	waivers, err := recordOf(source)
-	if err != nil {
-		return lost, err
-	}
 	records, err := parallel.TryMap(ctx, namesAtOnce, slices.Compact(slices.Sorted(slices.Values(names))), func(ctx context.Context, name string) (keys.Record, error) {
 		if lacks, err := c.clusterLacks(ctx, name); !lacks {
 			return keys.Record{}, err
@@ -236,8 +228,12 @@ func (c keyCopier) lostAmong(ctx context.Context, p keyPlace, unlisted map[uint6
 		if errors.Is(err, errDamaged) || errors.Is(err, fs.ErrNotExist) { // no master key would help, and `backup check` reports it
 			return keys.Record{}, nil
 		}
-		if err == nil && r.Live() && waivers.Waives(r.TenantName(), "", r.At) {
-			return keys.Record{}, p.keep(ctx, keys.Record{Name: name, Tenant: r.Tenant, At: source.Time, Shredded: true})
+		if err != nil || !r.Live() {
+			return r, err
+		}
+		fate, err := c.cluster.fate(ctx, r.TenantName())
+		if r.At.Before(fate.Waivers.All) {
+			return keys.Record{}, p.keep(ctx, keys.Record{Name: name, Tenant: r.Tenant, At: fate.Waivers.All, Shredded: true})
 		}
 		return r, err
 	})

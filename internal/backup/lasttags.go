@@ -1,13 +1,16 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"paddock/api"
+	"paddock/internal/base/parallel"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
 	"paddock/internal/worker/keys"
@@ -19,48 +22,95 @@ import (
 // After storage has lost something, the place may have the last copy of a tag that is still to be kept. That the cluster lacks it
 // then proves nothing. So runs keep such a copy, and prunes spare it, until the tag's time has passed or the operator has waived it.
 
-// outlines returns a copy's tags, without their digests. A table that is destroyed has none left to keep.
-func (e entry) outlines(ctx context.Context, place Place, record *cluster.Record, now time.Time) ([]tags.Tag, error) {
-	t, _ := tags.Of(deleted.NameIn(e.Name), e.head, record) // with unreadable settings, only its group's are unknown
+// A tagJudge says which tags of the place's copies are still to be kept, by one cluster record.
+type tagJudge struct {
+	place  Place
+	record *cluster.Record
+	now    time.Time
+}
+
+// kept returns a copy's tags that have no end, or one that is to come. They lack their digests. A table that is destroyed has none left.
+func (j tagJudge) kept(ctx context.Context, e entry) ([]tags.Tag, error) {
+	t, _ := tags.Of(deleted.NameIn(e.Name), e.head, j.record) // with unreadable settings, only its group's are unknown
 	t.Deleted, t.DeletedAt, t.OnlyTags = deleted.IsKey(e.Name), e.DeletedAt, e.OnlyTags
-	table, err := tags.Read(ctx, pagefile.Uncached(e.reader(place, newSmallFiles())), e.manifest().Tags)
+	table, err := tags.Read(ctx, pagefile.Uncached(e.reader(j.place, newSmallFiles())), e.manifest().Tags)
 	if destroyed(err) || errors.Is(err, pagefile.ErrCorrupt) || errors.Is(err, storage.ErrNoFile) {
 		table, err = tags.Table{}, nil
 	}
-	return t.Tags(table, now), err
+	return slices.DeleteFunc(t.Tags(table, j.now), func(tag tags.Tag) bool { return tag.Lost || !tag.Until.IsZero() && !tag.Binding(j.now) }), err
 }
 
-// lostTags returns the names of the tags that was must still keep, and that no later copy of its tenant has.
-func lostTags(ctx context.Context, place Place, record *cluster.Record, now time.Time, was entry, later ...entry) (names []string, _ error) {
-	lost, err := was.outlines(ctx, place, record, now)
-	lost = slices.DeleteFunc(lost, func(tag tags.Tag) bool {
-		return !tag.Binding(now) || !tag.Sealed() && !deleted.IsKey(was.Name) || record.Waives(deleted.NameIn(was.Name), tag.Name, tag.Created)
-	})
+// keptIn is kept for what can be read of a copy in a snapshot. The groups' tags are those that the snapshot knows, which the cluster may have lost.
+func (j tagJudge) keptIn(s *Snapshot) (func(context.Context, entry) ([]tags.Tag, error), error) {
+	then, err := recordOf(s.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	j.record = j.record.WithTagsOf(then)
+	return func(ctx context.Context, e entry) ([]tags.Tag, error) {
+		all, err := j.kept(ctx, e)
+		return slices.DeleteFunc(all, func(tag tags.Tag) bool { return !s.has(tagged{e, tags.Tenant{Deleted: deleted.IsKey(e.Name)}, tag}) }), err
+	}, nil
+}
+
+// lacking returns those of some tags of was that no later copy of its tenant has.
+func (j tagJudge) lacking(ctx context.Context, was entry, some []tags.Tag, later ...entry) ([]tags.Tag, error) {
 	for _, is := range later {
-		if err != nil || len(lost) == 0 || is.head.Tenant != was.head.Tenant {
+		if len(some) == 0 || is.head.Tenant != was.head.Tenant {
 			continue
 		}
-		var has []tags.Tag
-		has, err = is.outlines(ctx, place, record, now)
-		lost = slices.DeleteFunc(lost, func(tag tags.Tag) bool {
+		has, err := j.kept(ctx, is)
+		if err != nil {
+			return some, err
+		}
+		some = slices.DeleteFunc(some, func(tag tags.Tag) bool {
 			return slices.ContainsFunc(has, func(other tags.Tag) bool { // one that is sealed anew may lack commits
-				return other.ID == tag.ID && !other.Lost && (!tag.Sealed() || other.Sealed() && other.Proof.TXID == tag.Proof.TXID && !other.Until.Before(tag.Until))
+				return other.ID == tag.ID && !other.Until.Before(tag.Until) && (!tag.Sealed() || other.Sealed() && other.Proof.TXID == tag.Proof.TXID)
 			})
 		})
 	}
-	for _, tag := range lost {
-		names = append(names, tag.Name)
+	return some, nil
+}
+
+// lost returns the tags that was must still keep, and that the copy is lacks. It leaves out the needless ones.
+func (j tagJudge) lost(ctx context.Context, is, was entry, needless func(tags.Tag) bool) ([]tags.Tag, error) {
+	all, err := j.kept(ctx, was)
+	if err != nil {
+		return nil, err
 	}
-	return names, err
+	return j.lacking(ctx, was, slices.DeleteFunc(all, needless), is)
 }
 
 // dropsTags says whether the copy is lacks a sealed tag that was must still keep. In doubt it does.
+// Only the cluster record says whether a group's tag with no end has been deleted, so those are left to the snapshots.
 func (a *auditor) dropsTags(ctx context.Context, is, was entry) bool {
 	if table := was.manifest().Tags.Table; table == (pagefile.Block{}) || table == is.manifest().Tags.Table {
 		return false
 	}
-	lost, err := lostTags(ctx, a.place, new(cluster.Record), time.Now(), was, is)
+	lost, err := tagJudge{a.place, new(cluster.Record), time.Now()}.lost(ctx, is, was, func(tag tags.Tag) bool { return tag.Group && tag.Until.IsZero() })
 	return err != nil || len(lost) > 0
+}
+
+// fate returns what has become of a name's tenants.
+func (c *Cluster) fate(ctx context.Context, name string) (api.Fate, error) {
+	fate, err := get[api.Fate](ctx, c, namePath(name)+"/fate")
+	if api.CodeOf(err) == api.NotFound { // release 0.6.0 has no such call, and then nothing is given up
+		err = nil
+	}
+	return fate, err
+}
+
+// unwaived returns those of a copy's tags that the cluster hasn't given up by right, though it lacks them. With no cluster that is all.
+func (c *Cluster) unwaived(ctx context.Context, was entry, lacked []tags.Tag) ([]tags.Tag, error) {
+	if c == nil || len(lacked) == 0 {
+		return lacked, nil
+	}
+	fate, err := c.fate(ctx, deleted.NameIn(was.Name))
+	its := fate.Tenants[was.head.Tenant.String()]
+	return slices.DeleteFunc(lacked, func(tag tags.Tag) bool {
+		return its != "" && !fate.MayHaveLost || tag.Created.Before(fate.Waivers.Tags[tag.Name]) || tag.Created.Before(fate.Waivers.All) ||
+			tag.Until.IsZero() && (tag.Created.Before(fate.Waivers.Endless) || its == api.FateDeleted && !tag.Group)
+	}), err
 }
 
 // copiesOf returns the live and the deleted tenants of a name that the snapshot has, the earliest first.
@@ -76,33 +126,73 @@ func (s *Snapshot) copiesOf(ctx context.Context, place Place, name string) ([]en
 	return append(all, live), err
 }
 
-// lastTagIn returns a tag of which an aside has the last copy, as TENANT@TAG, or "".
-func (p *pruning) lastTagIn(ctx context.Context, id string) (string, error) {
-	if len(p.record.Losses) == 0 {
-		return "", nil
+// doubtedTags returns the groups' tags of a snapshot that the record has since lost, for all their tenants or for some.
+// No copy is set aside for those, since they need be in no tenant's table.
+func (j tagJudge) doubtedTags(s *Snapshot) (doubted []cluster.GroupTag, _ error) {
+	then, err := recordOf(s.Cluster)
+	if err != nil {
+		return nil, err
 	}
+	for group, its := range j.record.WithTagsOf(then).Tags {
+		for _, g := range its {
+			if now := j.record.Tag(group, g.Name); now == nil || now.ID != g.ID || now.Until.Before(g.Until) || !slices.Equal(now.Lacking, g.Lacking) {
+				doubted = append(doubted, g)
+			}
+		}
+	}
+	return doubted, nil
+}
+
+// lastTagIn returns a tag of which an aside or a snapshot has the last copy, as TENANT@TAG, or "". It is called for the latest snapshot first.
+func (p *pruning) lastTagIn(ctx context.Context, id string) (string, error) {
 	s, err := loadSnapshot(ctx, p.place, snapshotKey(id))
 	if err != nil {
 		return "", err
 	}
-	for was, err := range s.tenants(ctx, p.place) {
-		if err != nil {
-			return "", err
-		}
-		if !p.record.MayHaveLost(was.Name) || was.manifest().Tags.Table == (pagefile.Block{}) {
-			continue
-		}
-		later, err := p.newest.copiesOf(ctx, p.place, was.Name)
-		if err != nil {
-			return "", fmt.Errorf("%w: %s", errNotWhole, err.Error())
-		}
-		if lost, err := lostTags(ctx, p.place, p.record, p.now, was, later...); err != nil {
-			return "", err
-		} else if len(lost) > 0 {
-			return was.Name + api.MomentSeparator + lost[0], nil
-		}
+	judge := tagJudge{p.place, p.record, p.now}
+	doubted, err := judge.doubtedTags(s)
+	doubted = slices.DeleteFunc(doubted, func(g cluster.GroupTag) bool {
+		return !s.follows(g) || slices.ContainsFunc(p.spared, func(later cluster.GroupTag) bool { return later.ID == g.ID && slices.Equal(later.Lacking, g.Lacking) })
+	})
+	if err != nil || s.Aside == nil && len(doubted) == 0 {
+		return "", err
 	}
-	return "", nil
+	keptBy, err := judge.keptIn(s)
+	if err != nil {
+		return "", err
+	}
+	var last atomic.Pointer[string]
+	visit := func(ctx context.Context, was entry) error {
+		if last.Load() != nil {
+			return nil
+		}
+		lost, err := keptBy(ctx, was)
+		lost = slices.DeleteFunc(lost, func(tag tags.Tag) bool {
+			return s.Aside == nil && !slices.ContainsFunc(doubted, func(g cluster.GroupTag) bool { return g.ID == tag.ID })
+		})
+		if err != nil || len(lost) == 0 {
+			return err
+		}
+		later, err := p.newest.copiesOf(ctx, p.place, deleted.NameIn(was.Name))
+		if err != nil {
+			return fmt.Errorf("%w: %s", errNotWhole, err.Error())
+		}
+		if lost, err = judge.lacking(ctx, was, lost, later...); err == nil {
+			lost, err = p.cluster.unwaived(ctx, was, lost)
+		}
+		if err == nil && len(lost) > 0 {
+			last.Store(new(deleted.NameIn(was.Name) + api.MomentSeparator + lost[0].Name))
+		}
+		return err
+	}
+	err = cmp.Or(each(ctx, s.tenants(ctx, p.place), visit), each(ctx, s.Kept.entries(ctx, p.place), visit))
+	if last.Load() == nil {
+		return "", err
+	}
+	if s.Aside == nil && len(s.Missed)+len(s.Unkept) == 0 { // so earlier ones have no more of those tags
+		p.spared = append(p.spared, doubted...)
+	}
+	return *last.Load(), nil
 }
 
 // stillNeeded returns the place's copy of a key that has been shredded, if that opens a tag which storage had lost. The shred
@@ -123,25 +213,26 @@ func (c keyCopier) stillNeeded(ctx context.Context, p keyPlace, shred keys.Recor
 	if err != nil || !record.MayHaveLost(name) {
 		return none, err
 	}
-	found, err := surveyPlace(ctx, c.data) // first, since a copy is set aside before it leaves
+	judge := tagJudge{c.data, record, source.Time}
+	states, err := judge.lastStatesOf(ctx, name)
 	if err != nil {
 		return none, err
 	}
-	states, err := Asides(ctx, c.data)
-	if err != nil && !destroyed(err) {
-		return none, err
-	}
-	states = slices.DeleteFunc(states, func(s *Snapshot) bool { return !slices.Contains(s.Aside, name) })
-	for _, s := range append(states, found.newest) {
+	for _, s := range states {
+		keptBy, err := judge.keptIn(s)
+		if err != nil {
+			return none, err
+		}
 		copies, err := s.copiesOf(ctx, c.data, name)
 		if err != nil && !destroyed(err) {
 			return none, err
 		}
-		for _, e := range copies {
-			if e.keyName(name) != shred.Name {
-				continue
+		for _, e := range slices.DeleteFunc(copies, func(e entry) bool { return e.keyName(name) != shred.Name }) {
+			lost, err := keptBy(ctx, e)
+			if err == nil {
+				lost, err = c.cluster.unwaived(ctx, e, slices.DeleteFunc(lost, endless))
 			}
-			if lost, err := lostTags(ctx, c.data, record, source.Time, e); err != nil {
+			if err != nil {
 				return none, err
 			} else if len(lost) > 0 {
 				return key, nil
@@ -149,4 +240,32 @@ func (c keyCopier) stillNeeded(ctx context.Context, p keyPlace, shred keys.Recor
 		}
 	}
 	return none, nil
+}
+
+// endless says whether a tag is of those that a purge or a shred needn't name.
+func endless(tag tags.Tag) bool { return tag.Until.IsZero() }
+
+// lastStatesOf returns the states of the place that may have the last copy of one of a name's tags.
+func (j tagJudge) lastStatesOf(ctx context.Context, name string) ([]*Snapshot, error) {
+	found, err := surveyPlace(ctx, j.place) // first, since a copy is set aside before it leaves
+	if err != nil {
+		return nil, err
+	}
+	asides, err := asideIDs(ctx, j.place)
+	if err != nil {
+		return nil, err
+	}
+	states, err := parallel.TryMap(ctx, namesAtOnce, slices.Concat(found.ids, asides), func(ctx context.Context, id string) (*Snapshot, error) {
+		s, err := loadSnapshot(ctx, j.place, snapshotKey(id))
+		if destroyed(err) {
+			return nil, nil
+		} else if err != nil || slices.Contains(s.Aside, name) {
+			return s, err
+		}
+		if doubted, err := j.doubtedTags(s); err != nil || s.Aside == nil && len(doubted) > 0 {
+			return s, err
+		}
+		return nil, nil
+	})
+	return append(slices.DeleteFunc(states, func(s *Snapshot) bool { return s == nil }), found.newest), err
 }

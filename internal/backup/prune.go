@@ -91,7 +91,7 @@ func PruneIfDue(ctx context.Context, c *Cluster, place Place, days int) (Pruned,
 		return Pruned{}, err
 	}
 	for _, s := range surplus(all, days) {
-		if held, err := heldIn(ctx, place, s.id, record.LegalHolds); held == "" || err != nil {
+		if held, err := heldIn(ctx, place, s.id, record); held == "" || err != nil {
 			return prune(ctx, c, place, all, days)
 		}
 	}
@@ -108,7 +108,7 @@ type Pruned struct {
 	Holds  []string `json:"holds,omitempty"` // their keys
 	// LegalHolds has the id of each snapshot that would have gone but for a legal hold, and the tenant that has that.
 	LegalHolds map[string]string `json:"legal_holds,omitempty"`
-	// LastTags has the key of each aside that would have gone but for a tag which storage has lost, and that tag.
+	// LastTags has the key of each snapshot or aside that would have gone but for a tag which storage has lost, and that tag.
 	LastTags map[string]string `json:"last_tags,omitempty"`
 	// Waiting is why a prune that was due has been put off.
 	Waiting string `json:"-"`
@@ -154,7 +154,7 @@ func prune(ctx context.Context, c *Cluster, place Place, all []dated, days int) 
 	if claims := found.starting(); len(claims) > 0 { // it may be building on an earlier tip than the last
 		return Pruned{}, fmt.Errorf("%w. If it was killed, delete these objects: %s", errStarting, strings.Join(claims, ", "))
 	}
-	p := &pruning{place: place, needed: keySet{}, latest: keep[0].id, newest: found.newest}
+	p := &pruning{cluster: c, place: place, needed: keySet{}, latest: keep[0].id, newest: found.newest}
 	if p.record, p.now, err = orders(ctx, c, found.newest); err != nil {
 		return Pruned{}, err
 	}
@@ -232,6 +232,7 @@ func (v survey) isOldTip(key string) bool {
 }
 
 type pruning struct {
+	cluster *Cluster // or nil, if it is gone
 	place   Place
 	present holdings
 	needed  keySet
@@ -239,6 +240,7 @@ type pruning struct {
 	newest  *Snapshot
 	record  *cluster.Record // see [orders]
 	now     time.Time
+	spared  []cluster.GroupTag // that the record has lost, and for which a snapshot stays
 	Pruned
 
 	mu      sync.Mutex // for needed and blocked, while asides are read
@@ -290,7 +292,7 @@ func (p *pruning) needSnapshot(ctx context.Context, id string) error {
 	return p.need(ctx, snapshotKey(id), s, id == p.latest) // the newest has less than that, while a follower repairs a loss
 }
 
-// needKept spares the snapshots and the asides that a legal hold keeps, and the asides that have the last copy of a tag.
+// needKept spares the snapshots and the asides that a legal hold keeps, or that have the last copy of a tag.
 // One that can't be read has nothing left to keep.
 func (p *pruning) needKept(ctx context.Context, all []dated, isOldAside func(key string) bool) error {
 	ids, err := asideIDs(ctx, p.place)
@@ -298,17 +300,17 @@ func (p *pruning) needKept(ctx context.Context, all []dated, isOldAside func(key
 		return err
 	}
 	ids = slices.DeleteFunc(ids, func(id string) bool { return !isOldAside(snapshotKey(id)) })
-	for _, s := range all {
+	for _, s := range slices.Backward(all) {
 		if !p.needed.has(snapshotKey(s.id)) {
 			ids = append(ids, s.id)
 		}
 	}
 	p.LegalHolds, p.LastTags = map[string]string{}, map[string]string{}
 	for _, id := range ids {
-		name, err := heldIn(ctx, p.place, id, p.record.LegalHolds)
+		name, err := heldIn(ctx, p.place, id, p.record)
 		if name != "" {
 			p.LegalHolds[id] = name
-		} else if err == nil && asideID.MatchString(id) {
+		} else if err == nil {
 			if name, err = p.lastTagIn(ctx, id); name != "" {
 				p.LastTags[snapshotKey(id)] = name
 			}

@@ -203,7 +203,7 @@ func (r *Restore) Encrypt(ctx context.Context) ([]string, error) {
 	failures := make([]error, len(names))
 	err := parallel.Times(ctx, atOnce, len(names), func(ctx context.Context, i int) error {
 		if err := r.cluster.encryptIfPlain(ctx, names[i], r.awaitedKeys[names[i]]); err != nil {
-			failures[i] = fmt.Errorf("%s takes no SQL until `paddock tenant key set %[1]s %s` has run, which failed: %w", names[i], r.awaitedKeys[names[i]].KMS, err)
+			failures[i] = fmt.Errorf("%s takes no SQL until `paddock tenant key set %[1]s %s` has run: %w", names[i], r.awaitedKeys[names[i]].KMS, err)
 		}
 		return nil
 	})
@@ -221,6 +221,9 @@ func (c *Cluster) encryptIfPlain(ctx context.Context, name string, order cluster
 	e, err := newEntry(row{Name: name, Head: stored.Head})
 	if err != nil || e.head.Tenant.String() != order.Tenant || e.manifest().Encrypted() {
 		return err
+	}
+	if order.Namesakes {
+		return errors.New("that key was given to a later tenant of the name. If that was another one, delete and undelete this one, which then stays plain")
 	}
 	body, err := json.Marshal(api.MasterKey{KMS: order.KMS})
 	if err == nil {

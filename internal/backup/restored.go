@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -58,7 +59,7 @@ func (v *View) restoration(ctx context.Context, later *cluster.Record, without [
 	for group, its := range r.record.Tags {
 		its = slices.DeleteFunc(its, func(g cluster.GroupTag) bool {
 			if !s.follows(g) {
-				r.record.NoteLostTag(group, g.Name)
+				r.record.NoteLostTag(group, g)
 			}
 			return !s.follows(g)
 		})
@@ -78,7 +79,7 @@ func (v *View) restoration(ctx context.Context, later *cluster.Record, without [
 			delete(r.record.Tags, group)
 		}
 	}
-	r.record.Shreds = later.Shreds // which the keys' place has followed
+	r.record.FollowKeysOf(later)
 	r.record.Uphold(later, time.Now())
 	return r, nil
 }
@@ -200,7 +201,7 @@ func (v *View) lacksTagsOf(ctx context.Context, later *Snapshot, record *cluster
 			if i < 0 || copies[i].manifest().Tags.Table == is.manifest().Tags.Table { // a shred asks about the key of a tenant that the cluster lacks
 				continue
 			}
-			if lost, err := lostTags(ctx, v.place, record, later.Time, is, copies[i]); err != nil || len(lost) > 0 {
+			if lost, err := (tagJudge{v.place, record, later.Time}).lost(ctx, copies[i], is, func(tag tags.Tag) bool { return endless(tag) || !tag.Sealed() && !deleted.IsKey(is.Name) }); err != nil || len(lost) > 0 {
 				return true
 			}
 		}
@@ -209,7 +210,7 @@ func (v *View) lacksTagsOf(ctx context.Context, later *Snapshot, record *cluster
 }
 
 // upholdKeys finds the tenants that are plain in the snapshot, and have got a master key of their own since, or have been shredded.
-// Those orders exist only as keys, whose place keeps no history.
+// Those orders exist only as keys, whose place keeps no history. They go by name, since an undelete gives a tenant a new id.
 func (v *View) upholdKeys(ctx context.Context, keyed Place, without []string, r *restoration) error {
 	viewed, err := viewKeys(ctx, keyed, nil, without)
 	if err = cmp.Or(err, viewed.absent); err != nil || viewed.place.Place == nil {
@@ -224,34 +225,60 @@ func (v *View) upholdKeys(ctx context.Context, keyed Place, without []string, r 
 			byTenant[key.TenantName()] = append(byTenant[key.TenantName()], name)
 		}
 	}
-	var plain []entry
+	copies := map[string][]entry{} // of the names that have keys and a plain copy, the earliest first
+	add := func(name string, all []entry) {
+		if byTenant[name] != nil && slices.ContainsFunc(all, func(e entry) bool { return !e.manifest().Encrypted() }) {
+			copies[name] = all
+		}
+	}
+	for name, all := range v.kept.byName {
+		add(name, all)
+	}
 	for e, err := range v.tenants(ctx, v.snapshot, "") {
 		if ruined(err) { // the workers report that
 			break
 		} else if err != nil {
 			return err
 		}
-		if byTenant[e.Name] != nil && !e.manifest().Encrypted() {
-			plain = append(plain, entry{row{Name: e.Name}, e.head})
-		}
+		add(e.Name, append(slices.Clip(v.kept.byName[e.Name]), entry{row{Name: e.Name}, e.head}))
 	}
 	var mu sync.Mutex
-	return parallel.Each(namesAtOnce, plain, func(e entry) error {
-		for _, name := range byTenant[e.Name] {
-			key, err := viewed.place.find(ctx, name)
+	return parallel.Each(namesAtOnce, slices.Sorted(maps.Keys(copies)), func(name string) error {
+		var found []keys.Record
+		for _, record := range byTenant[name] {
+			key, err := viewed.place.find(ctx, record)
 			if err != nil && !destroyed(err) { // likewise
 				return err
 			}
-			mu.Lock()
-			switch {
-			case key.Tenant != e.head.Tenant:
-			case key.Shredded:
-				r.shredded = append(r.shredded, e.Name)
-			case key.Own:
-				r.record.AwaitKey(e.Name, cluster.OwnKey{Tenant: e.head.Tenant.String(), KMS: key.KMS})
-			}
-			mu.Unlock()
+			found = append(found, key)
 		}
+		mu.Lock()
+		defer mu.Unlock()
+		r.upholdKeysOf(name, copies[name][len(copies[name])-1], found)
 		return nil
 	})
+}
+
+// upholdKeysOf takes a name's latest copy, and the keys of all its tenants.
+func (r *restoration) upholdKeysOf(name string, last entry, all []keys.Record) {
+	m := last.manifest()
+	all = slices.DeleteFunc(all, func(key keys.Record) bool {
+		return key.Tenant != last.head.Tenant && !key.At.After(time.UnixMicro(m.Began()))
+	})
+	if slices.ContainsFunc(all, func(key keys.Record) bool { return key.Shredded }) {
+		r.shredded = append(r.shredded, name)
+		return
+	}
+	if m.Encrypted() || !last.DeletedAt.IsZero() {
+		return
+	}
+	order := cluster.OwnKey{Tenant: last.head.Tenant.String()}
+	for _, key := range all {
+		if its := key.Tenant == last.head.Tenant; key.Own && (its || key.Converted && order.KMS == "") {
+			order.KMS, order.Namesakes = key.KMS, !its
+		}
+	}
+	if order.KMS != "" {
+		r.record.AwaitKey(name, order)
+	}
 }

@@ -187,6 +187,8 @@ func (r *rig) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	case len(path) == 2:
 		answer, err = r.admin.Capture(req.Context(), path[1])
 	case path[2] == "ready":
+	case path[2] == "fate":
+		answer, err = r.admin.Fate(req.Context(), path[1])
 	case path[2] == "deleted":
 		if answer, err = r.admin.CaptureDeleted(req.Context(), path[1], path[3], req.FormValue("kept") == "true"); err == nil && path[3] == r.unreadable.Load() {
 			err = api.Errorf(api.BadRequest, "the files can't be listed")

@@ -159,6 +159,7 @@ type row struct {
 	// These are as in [api.Stored].
 	DeletedAt time.Time `json:"deleted_at,omitzero"`
 	OnlyTags  bool      `json:"only_tags,omitempty"`
+	Revived   bool      `json:"revived,omitempty"`
 }
 
 func (r row) bytes() (n int64) {

@@ -68,7 +68,7 @@ func (v *View) withKept(ctx context.Context, name string, live entry) (f restore
 			return f, err
 		}
 		k := v.found(e)
-		k.Lagging, k.Deletion = nil, &restore.Deletion{At: e.DeletedAt, OnlyTags: e.OnlyTags, Before: e.before()}
+		k.Lagging, k.Deletion = nil, &restore.Deletion{At: e.DeletedAt, OnlyTags: e.OnlyTags, Revived: e.Revived, Before: e.before()}
 		f.Kept = append(f.Kept, k)
 	}
 	return f, nil

@@ -35,6 +35,13 @@ func (r *Record) NoteLoss(tenants ...string) {
 	r.Losses = losses
 }
 
+// MayHaveLost says whether a tenant of that name may ever have gone back.
+func (r *Record) MayHaveLost(tenant string) bool {
+	_, all := r.Losses[""]
+	_, own := r.Losses[tenant]
+	return all || own
+}
+
 // AcceptLoss is [Record.NoteLoss] on the operator's word. For all tenants, that gives up whatever storage lacks of the eras so far.
 func (r *Record) AcceptLoss(tenants ...string) {
 	if r.NoteLoss(tenants...); len(tenants) == 0 {
@@ -68,7 +75,7 @@ func (r *Record) Unconfirmed() bool { return r.Rewound != r.Confirmed }
 // Confirm takes the operator's word that the record is current, and calls the janitor to all that has waited.
 func (r *Record) Confirm() {
 	if r.Unconfirmed() {
-		r.Confirmed, r.LostTags, r.UndoneShreds = r.Rewound, nil, nil
+		r.Confirmed, r.LostTags, r.Undone = r.Rewound, nil, nil
 		r.Lowerings++
 	}
 }

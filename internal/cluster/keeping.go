@@ -39,9 +39,10 @@ type GroupTag struct {
 // that was read after the time by which it judges.
 type Keeping struct {
 	Retention time.Duration
-	Hold      *api.LegalHold // while there is one, nothing may be destroyed
-	Tags      []GroupTag     // its group's, by time
-	Ended     []TagID        // of all groups, in order
+	Hold      *api.LegalHold      // while there is one, nothing may be destroyed
+	Tags      []GroupTag          // its group's, by time
+	Ended     []TagID             // of all groups, in order
+	LaterEnds map[TagID]time.Time // see [Record.LaterEnds]
 	// Unconfirmed says that the record may have gone back, and so may lack a hold, a tag or a longer retention.
 	Unconfirmed bool
 	// Damage is why the tenant's head can't be read. Its group and its tags are then unknown.
@@ -67,9 +68,13 @@ func (k Keeping) HasEnded(id TagID) bool {
 
 // Keeping returns that of a tenant, in a group by its stored name. A branch has none of its group's tags.
 func (r *Record) Keeping(tenant, group string, branch bool) Keeping {
-	k := Keeping{Retention: r.RetentionOf(group), Hold: r.LegalHolds[tenant], Ended: r.EndedTags, Unconfirmed: r.Unconfirmed()}
+	k := Keeping{Retention: r.RetentionOf(group), Hold: r.LegalHolds[tenant], Ended: r.EndedTags, LaterEnds: r.LaterEnds, Unconfirmed: r.Unconfirmed()}
 	if !branch {
 		k.Tags = r.Tags[group]
+	}
+	if spared := r.SparedTags[tenant][group]; len(spared) > 0 && !branch {
+		k.Tags = slices.Concat(spared, k.Tags)
+		slices.SortStableFunc(k.Tags, func(a, b GroupTag) int { return a.Time.Compare(b.Time) })
 	}
 	return k
 }
@@ -148,6 +153,23 @@ func (r *Record) Tag(group, name string) *GroupTag {
 	return nil
 }
 
+// WithTagsOf returns the record with the groups' tags of an earlier one, but for those that have ended. Each has the later of its two ends.
+func (r Record) WithTagsOf(earlier *Record) *Record {
+	all := map[string][]GroupTag{}
+	for group, its := range earlier.Tags {
+		for _, g := range its {
+			if now := r.Tag(group, g.Name); now != nil && now.ID == g.ID && now.Until.After(g.Until) {
+				g.Until = now.Until
+			}
+			if !(Keeping{Ended: r.EndedTags}).HasEnded(g.ID) {
+				all[group] = append(all[group], g)
+			}
+		}
+	}
+	r.Tags = all
+	return &r
+}
+
 // AddTag gives a group a tag, and calls the janitor to its tenants.
 func (r *Record) AddTag(group string, tag GroupTag) {
 	r.Tags = with(r.Tags, group, append(r.Tags[group], tag))
@@ -169,9 +191,21 @@ func (r *Record) EndTag(group string, id TagID) {
 // PlaceHold adds a legal hold, or replaces the tenant's.
 func (r *Record) PlaceHold(hold api.LegalHold) { r.LegalHolds = with(r.LegalHolds, hold.Tenant, &hold) }
 
-func with[V any](m map[string]V, key string, value V) map[string]V {
+// SpareTag lets a name that is under a legal hold keep a group's tag that is about to end.
+func (r *Record) SpareTag(tenant, group string, g GroupTag) {
+	r.SparedTags = with(r.SparedTags, tenant, with(r.SparedTags[tenant], group, append(r.SparedTags[tenant][group], g)))
+}
+
+// LiftHold ends a name's legal hold, and calls the janitor to what that has kept.
+func (r *Record) LiftHold(tenant string) {
+	delete(r.LegalHolds, tenant)
+	delete(r.SparedTags, tenant)
+	r.Lowerings++
+}
+
+func with[K comparable, V any](m map[K]V, key K, value V) map[K]V {
 	if m == nil {
-		m = map[string]V{}
+		m = map[K]V{}
 	}
 	m[key] = value
 	return m

@@ -17,11 +17,11 @@ import (
 // An order to keep or to protect lives in the record, and would go back with it. So whoever has seen a later record upholds its
 // orders: each worker from its own disk, and the restore of an earlier snapshot from the place's latest.
 
-const maxLostTags, maxShreds = 20, 256
+const maxLostTags = 20
 
 // orders returns the part of the record that [Record.Uphold] reads, and the marks that say which history it is of.
 func (r *Record) orders() *Record {
-	o := &Record{Retention: r.Retention, Retentions: r.Retentions, Tags: r.Tags, LegalHolds: r.LegalHolds, Shreds: r.Shreds, Rewound: r.Rewound, Restored: cmp.Or(r.Restoring, r.Restored)}
+	o := &Record{Retention: r.Retention, Retentions: r.Retentions, Tags: r.Tags, LegalHolds: r.LegalHolds, TenantOrders: r.TenantOrders, Rewound: r.Rewound, Restored: cmp.Or(r.Restoring, r.Restored)}
 	for group, e := range r.Encryption {
 		o.Encryption = with(o.Encryption, group, Encryption{KMS: e.KMS, Since: e.Since, Round: e.Round})
 	}
@@ -29,7 +29,7 @@ func (r *Record) orders() *Record {
 }
 
 // Uphold gives the record the legal holds, longer retentions, later ends of tags and orders to encrypt of one that may be later.
-// It notes the tags and the shreds that the record lacks, and says whether it lacked anything.
+// It notes the groups' tags and the tenants' orders that the record lacks, and says whether it lacked anything.
 // It changes nothing that the record shares with another. now is not before this moment.
 func (r *Record) Uphold(later *Record, now time.Time) bool {
 	before, lost := encode(r.orders()), len(r.LostTags)
@@ -51,11 +51,8 @@ func (r *Record) Uphold(later *Record, now time.Time) bool {
 			r.KeyChanges.Note(storage.RecordName)
 		}
 	}
-	for _, shred := range later.Shreds {
-		if forgotten := len(r.Shreds) == maxShreds && shred.At.Before(r.Shreds[0].At); !forgotten && !slices.ContainsFunc(r.Shreds, shred.coveredBy) {
-			r.NoteShred(shred)
-			r.UndoneShreds = append(r.UndoneShreds, shred.Tenant)
-		}
+	for _, kind := range slices.Sorted(maps.Keys(later.TenantOrders)) {
+		r.upholdTenantOrders(later.TenantOrders[kind], now)
 	}
 	return len(r.LostTags) > lost || !bytes.Equal(before, encode(r.orders()))
 }
@@ -81,37 +78,23 @@ func (r *Record) upholdTags(group string, later []GroupTag) {
 				r.Tag(group, g.Name).Until = g.Until
 			}
 		case !(Keeping{Ended: r.EndedTags}).HasEnded(g.ID):
-			r.NoteLostTag(group, g.Name)
+			r.NoteLostTag(group, g)
 		}
 	}
 }
 
 // A LostTag is a group's tag that the record has lost by going back.
 type LostTag struct {
-	Group string `json:"group,omitempty"`
-	Name  string `json:"name"`
+	Group string    `json:"group,omitempty"`
+	Name  string    `json:"name"`
+	Time  time.Time `json:"time,omitzero"`
 }
 
 // NoteLostTag has the status name one, until the record is confirmed.
-func (r *Record) NoteLostTag(group, name string) {
-	if lost := (LostTag{group, name}); len(r.LostTags) < maxLostTags && !slices.Contains(r.LostTags, lost) {
-		r.LostTags = append(slices.Clip(r.LostTags), lost)
+func (r *Record) NoteLostTag(group string, g GroupTag) {
+	if len(r.LostTags) < maxLostTags && !slices.ContainsFunc(r.LostTags, func(l LostTag) bool { return l.Group == group && l.Name == g.Name }) {
+		r.LostTags = append(slices.Clip(r.LostTags), LostTag{group, g.Name, g.Time})
 	}
-}
-
-// A Shred says that the keys of a name's tenants were destroyed.
-type Shred struct {
-	Tenant string    `json:"tenant"`
-	At     time.Time `json:"at"`
-}
-
-func (s Shred) coveredBy(later Shred) bool { return later.Tenant == s.Tenant && !later.At.Before(s.At) }
-
-// NoteShred follows one.
-func (r *Record) NoteShred(shred Shred) {
-	r.Shreds = append(slices.DeleteFunc(slices.Clone(r.Shreds), func(s Shred) bool { return s.Tenant == shred.Tenant }), shred)
-	r.Shreds = r.Shreds[max(len(r.Shreds)-maxShreds, 0):]
-	r.UndoneShreds = slices.DeleteFunc(slices.Clone(r.UndoneShreds), func(name string) bool { return name == shred.Tenant })
 }
 
 // Orders is a worker's memory of the orders that it has seen in the record.

@@ -37,6 +37,28 @@ func TestUpholdingAddsWhatKeepsAndTakesNothingAway(t *testing.T) {
 	}
 }
 
+func TestUpholdingTellsOfEveryOrderAboutATenantThatIsUndone(t *testing.T) {
+	now, early := time.Now().UTC(), new(Record)
+	early.NoteOrder(TenantOrder{Kind: Shred, Tenant: "before", At: now})
+	later := new(*early)
+	later.NoteOrder(TenantOrder{Kind: Shred, Tenant: "after", At: now})
+	later.NoteOrder(TenantOrder{Kind: SetKey, Tenant: "own", At: now, Key: OwnKey{KMS: "a"}})
+	for i := range TagID(maxTenantOrders + 1) {
+		later.NoteOrder(TenantOrder{Kind: KeepTag, Tenant: "acme", At: now, Tag: i, Until: now.AddDate(10, 0, 0)})
+	}
+
+	shared, r := encode(early), new(*early)
+	if !r.Uphold(later, now) || r.Uphold(later, now) || !bytes.Equal(shared, encode(early)) {
+		t.Fatal("only the first call may change anything, and only its own record")
+	}
+	if want := []TenantOrder{{Kind: KeepTag}, {Kind: SetKey, Tenant: "own"}, {Kind: Shred, Tenant: "after"}}; !slices.Equal(r.Undone, want) {
+		t.Errorf("these are undone: %+v", r.Undone)
+	}
+	if len(r.LaterEnds) != maxTenantOrders || r.AwaitedKeys["own"].KMS != "a" {
+		t.Errorf("the record has %d later ends, and awaits %v", len(r.LaterEnds), r.AwaitedKeys)
+	}
+}
+
 func TestAGroupThatTheRecordDoesNotKnowHasNoHistoryThatOthersLack(t *testing.T) {
 	now := time.Now().UTC()
 	r := &Record{Retention: time.Hour, Retentions: map[string]time.Duration{"own": 100 * time.Hour}}

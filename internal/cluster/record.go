@@ -53,10 +53,13 @@ type Record struct {
 	EndedTags  []TagID                   `json:"ended_tags,omitempty"`
 	LegalHolds map[string]*api.LegalHold `json:"legal_holds,omitempty"` // by tenant
 	LostTags   []LostTag                 `json:"lost_tags,omitempty"`
-	Waivers    []Waiver                  `json:"waivers,omitempty"`
-	// Shreds has the latest, and UndoneShreds the names of those that storage has lost by going back.
-	Shreds       []Shred  `json:"shreds,omitempty"`
-	UndoneShreds []string `json:"undone_shreds,omitempty"`
+	// SparedTags has, for a name under a legal hold, the groups' tags that ended while nobody could tell whether it had sealed them.
+	SparedTags map[string]map[string][]GroupTag `json:"spared_tags,omitempty"`
+	// TenantOrders has the latest, and Undone those that storage has lost by going back. One with no tenant stands for any earlier ones.
+	TenantOrders map[OrderKind][]TenantOrder `json:"tenant_orders,omitempty"`
+	Undone       []TenantOrder               `json:"undone,omitempty"`
+	// LaterEnds has the ends that tenants' own tags were given, and that their tables have lost.
+	LaterEnds map[TagID]time.Time `json:"later_ends,omitempty"`
 
 	// These count only from level 4: see encryption.go.
 	Encryption map[string]Encryption `json:"encryption,omitempty"` // by the stored names of groups

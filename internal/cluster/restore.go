@@ -95,6 +95,8 @@ func (r *Records) MarkUsed(ctx context.Context) (*Record, error) {
 type OwnKey struct {
 	Tenant string `json:"id"`
 	KMS    string `json:"kms"`
+	// Namesakes says that the order was for a later tenant of the name, which may or may not be this one, undeleted.
+	Namesakes bool `json:"namesakes,omitempty"`
 }
 
 // AwaitKey notes such an order from after the snapshot that is restored. The tenant takes no SQL while it is plain.

@@ -32,6 +32,8 @@ const (
 	KeyPrefix = ".key."
 	// DeletedPrefix starts the name of the record of a deleted tenant (tenant/deleted).
 	DeletedPrefix = ".deleted."
+	// WaiversPrefix, with a tenant's name, has what the operator has given up of that name's tags and keys (front/admin).
+	WaiversPrefix = ".waivers."
 	// ExpiryPrefix starts the name of a reminder that a tenant expires (tenant/history).
 	ExpiryPrefix = ".expiry."
 	// ChecksumsName says how far the pass has come that gives a bucket's earlier heads their checksums (storage/s3).

@@ -73,7 +73,7 @@ func (r *Restorer) adoptKept(ctx context.Context, from *source, f Found) error {
 		if err := r.adoptTemplate(ctx, from, k); err != nil && !errors.Is(err, ErrDamaged) { // its copying reports that
 			return err
 		}
-		t := deleted.Tenant{Name: k.Name, Head: k.Head, At: k.Deletion.At, OnlyTags: k.Deletion.OnlyTags}
+		t := deleted.Tenant{Name: k.Name, Head: k.Head, At: k.Deletion.At, OnlyTags: k.Deletion.OnlyTags, Revived: k.Deletion.Revived}
 		if err := deleted.Restore(ctx, r.Storage, t, k.Deletion.Before, !from.leavesOut(k)); err != nil {
 			return err
 		}

@@ -54,6 +54,7 @@ type Found struct {
 type Deletion struct {
 	At       time.Time
 	OnlyTags bool
+	Revived  bool
 	Before   lease.Number
 }
 

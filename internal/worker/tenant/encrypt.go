@@ -69,10 +69,10 @@ func (a *attempt) checkKey() error {
 	return why
 }
 
-// checkMayBePlain refuses a tenant that was restored from before it got its own master key.
+// checkMayBePlain refuses a tenant that has gone back to before it got its own master key.
 func (t *tenant) checkMayBePlain() error {
 	if order, awaited := t.host.cfg.Cluster.Record().AwaitedKeys[t.name]; awaited && order.Tenant == t.id.String() {
-		return call.Refuse(api.Unavailable, "the tenant was restored from before it was encrypted, and takes no SQL until `paddock tenant key set %s %s` has run", t.name, order.KMS)
+		return call.Refuse(api.Unavailable, "the tenant has gone back to before it was encrypted, and takes no SQL until `paddock tenant key set %s %s` has run", t.name, order.KMS)
 	}
 	return nil
 }

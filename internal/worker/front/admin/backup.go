@@ -136,7 +136,7 @@ func (t *Tenants) listKept(ctx context.Context, q storage.Query) (list api.Store
 		if e.Unreadable || unread != nil { // so the backup keeps its copy, and names it
 			list.Names = append(list.Names, api.Stored{Name: e.Name})
 		} else if t.outlastsRetention(k) {
-			list.Names = append(list.Names, api.Stored{Name: e.Name, Head: headToCopy(k).Append(nil)})
+			list.Names = append(list.Names, api.Stored{Name: e.Name, Head: headToCopy(k).Append(nil), Revived: k.Revived})
 		}
 	}
 	return list, page.Next, err
@@ -184,7 +184,7 @@ func (t *Tenants) CaptureDeleted(ctx context.Context, name, id string, forTags b
 	}
 	stored, err := t.withFiles(ctx, name, headToCopy(kept[i]))
 	if forTags {
-		stored.DeletedAt, stored.OnlyTags = kept[i].At.UTC(), kept[i].OnlyTags
+		stored.DeletedAt, stored.OnlyTags, stored.Revived = kept[i].At.UTC(), kept[i].OnlyTags, kept[i].Revived
 	}
 	stored.Files = slices.DeleteFunc(stored.Files, func(f api.StoredFile) bool { return !kept[i].Owns(f.Name) })
 	return stored, err

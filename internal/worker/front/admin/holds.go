@@ -4,16 +4,17 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 	"unicode"
 	"unicode/utf8"
 
 	"paddock/api"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/base/parallel"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
@@ -136,8 +137,7 @@ func (t *Tenants) LiftHold(ctx context.Context, name string) error {
 		if found = found || r.LegalHolds[name] != nil; !found {
 			return api.Errorf(api.NotFound, "%s is under no legal hold", name)
 		}
-		delete(r.LegalHolds, name)
-		r.Lowerings++
+		r.LiftHold(name)
 		return nil
 	}); err != nil {
 		return err
@@ -174,7 +174,12 @@ func (t *Tenants) checkUnheld(ctx context.Context, name string) error {
 type heldSurvey struct {
 	record  *cluster.Record // with the holds and the tags that were looked at
 	pending map[cluster.TagID]string
+	// unread has why some names' heads can't be read. Those may be in any group, so the record spares them each tag that ends.
+	unread map[string]error
 }
+
+// maxSpared bounds the tags that the record has for all such names together.
+const maxSpared = 1000
 
 // surveyHeld needs no key. A table that is damaged counts as having sealed nothing, and so holds up only its own group's tags.
 func (t *Tenants) surveyHeld(ctx context.Context) (*heldSurvey, error) {
@@ -182,21 +187,20 @@ func (t *Tenants) surveyHeld(ctx context.Context) (*heldSurvey, error) {
 		return nil, err
 	}
 	const atOnce = 16
-	s := &heldSurvey{t.Record(), map[cluster.TagID]string{}}
-	held := slices.Collect(maps.Keys(s.record.LegalHolds))
-	all, err := parallel.TryMap(ctx, atOnce, held, func(ctx context.Context, name string) ([]tags.Tag, error) {
+	s := &heldSurvey{t.Record(), map[cluster.TagID]string{}, map[string]error{}}
+	var mu sync.Mutex
+	return s, parallel.Try(ctx, atOnce, slices.Collect(maps.Keys(s.record.LegalHolds)), func(ctx context.Context, name string) error {
 		pending, err := read(ctx, func(ctx context.Context) ([]tags.Tag, error) { return t.pendingOf(ctx, name) })
+		mu.Lock()
+		defer mu.Unlock()
 		if err != nil && api.CodeOf(err) != api.TenantNotFound {
-			return nil, fmt.Errorf("the tags of %s, which is under a legal hold: %w", name, err)
+			s.unread[name] = err
 		}
-		return pending, nil
+		for _, tag := range pending {
+			s.pending[tag.ID] = name
+		}
+		return ctx.Err()
 	})
-	for i := 0; i < len(all) && err == nil; i++ {
-		for _, tag := range all[i] {
-			s.pending[tag.ID] = held[i]
-		}
-	}
-	return s, err
 }
 
 // pendingOf returns the groups' tags that some tenant of a name may have yet to seal.
@@ -217,6 +221,17 @@ func (s *heldSurvey) checkEnd(r *cluster.Record, group string, g cluster.GroupTa
 	if name, pending := s.pending[g.ID]; pending {
 		return api.Errorf(api.Kept, "%s is under a legal hold, and must keep the tag: try again once `paddock tag show %[1]s@%s` says that it is sealed", name, g.Name)
 	}
+	spared := len(s.unread)
+	for _, groups := range r.SparedTags {
+		for _, its := range groups {
+			spared += len(its)
+		}
+	}
+	for name, err := range s.unread {
+		if spared > maxSpared || !level.Has(level.Fifth) {
+			return api.Errorf(api.Kept, "%s is under a legal hold, and may have to keep the tag, but can't be read: %v", name, err)
+		}
+	}
 	seen := s.record.Tag(group, g.Name)
 	for name := range r.LegalHolds {
 		if s.record.LegalHolds[name] == nil || seen == nil || seen.ID != g.ID {
@@ -224,4 +239,14 @@ func (s *heldSurvey) checkEnd(r *cluster.Record, group string, g cluster.GroupTa
 		}
 	}
 	return nil
+}
+
+// end ends a tag that has passed checkEnd.
+func (s *heldSurvey) end(r *cluster.Record, group string, g cluster.GroupTag) {
+	for name := range s.unread {
+		if r.LegalHolds[name] != nil {
+			r.SpareTag(name, group, g)
+		}
+	}
+	r.EndTag(group, g.ID)
 }

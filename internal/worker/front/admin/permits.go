@@ -1,10 +1,12 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"paddock/api"
 	"paddock/internal/cluster"
@@ -31,23 +33,13 @@ func (t *Tenants) permit(ctx context.Context, k deleted.Tenant) (tags.Permit, er
 	})
 }
 
-// waiveTags lets backups give up the tags that a purge names, which they would otherwise take for lost.
-func (t *Tenants) waiveTags(ctx context.Context, name string, named []string) error {
-	named = slices.DeleteFunc(slices.Clone(named), func(tag string) bool { return api.CheckTagName(tag) != nil })
-	if len(named) == 0 || !t.Record().MayHaveLost(name) {
-		return nil
+// noteOrder follows one that has been carried out, so that workers notice if storage loses it.
+func (t *Tenants) noteOrder(ctx context.Context, order cluster.TenantOrder) error {
+	order.At = t.Pages.Clock().Now().UTC()
+	if err := t.Fleet.update(ctx, func(r *cluster.Record) error { r.NoteOrder(order); return nil }); err != nil {
+		return api.Errorf(api.OutcomeUnknown, "it is done, but the cluster record may lack its note, so repeat it: %v", err)
 	}
-	return t.waive(ctx, cluster.Waiver{Tenant: name, Tags: named[:min(len(named), tags.MaxTags)]})
-}
-
-func (t *Tenants) waive(ctx context.Context, w cluster.Waiver) (err error) {
-	if w.At, err = t.now(); err != nil {
-		return err
-	}
-	return t.Fleet.update(ctx, func(r *cluster.Record) error {
-		r.Waive(w)
-		return tags.CheckHold(cluster.Keeping{Hold: r.LegalHolds[w.Tenant]})
-	})
+	return nil
 }
 
 // unconfirmed is only a hint, since a cluster may have been so for years, and a roll waits until no problem is left.
@@ -65,13 +57,26 @@ func (s survey) unconfirmed() []api.Problem {
 func (s survey) judgeKeeping(f *findings) {
 	var lost []string
 	for _, tag := range s.record.LostTags {
-		lost = append(lost, fmt.Sprintf("%s of %s", tag.Name, migrate.GroupName(tag.Group)))
+		lost = append(lost, fmt.Sprintf("%s of %s (%s)", tag.Name, migrate.GroupName(tag.Group), tag.Time.Format(time.RFC3339Nano)))
 	}
 	if len(lost) > 0 {
-		f.note("Read them from a backup, or make them again if the tenants still have their commits of then.", "Groups' tags that were lost when storage went back: %s.", names(lost))
+		f.note("Read them from a backup, or make them again with --at-time if the tenants still have their commits of then.", "Groups' tags that were lost when storage went back: %s.", names(lost))
 	}
-	if undone := s.record.UndoneShreds; len(undone) > 0 {
-		f.note("Shred each again, if the cluster has it.", "Tenants whose shreds were undone when storage went back: %s.", names(undone))
+	undone := map[cluster.OrderKind][]string{}
+	for _, order := range s.record.Undone {
+		undone[order.Kind] = append(undone[order.Kind], cmp.Or(order.Tenant, "(more than are remembered)"))
+	}
+	for _, o := range []struct {
+		kind     cluster.OrderKind
+		what, do string
+	}{
+		{cluster.Shred, "shreds", "Shred each again, if the cluster has it."},
+		{cluster.SetKey, "orders for their own master keys", "Repeat `paddock tenant key set` for each."},
+		{cluster.KeepTag, "later ends of their own tags", "Repeat each `paddock tag keep --tenant` that you ran since. The last 256 are back already."},
+	} {
+		if len(undone[o.kind]) > 0 {
+			f.note(o.do, "Tenants whose %s were undone when storage went back: %s.", o.what, names(undone[o.kind]))
+		}
 	}
 	damaged := map[string]string{}
 	for _, load := range s.loads {

@@ -41,7 +41,7 @@ func (t *Tenants) Shred(ctx context.Context, name string, how api.Shred) (done a
 	}
 	doomed, err := t.doomedKeys(ctx, name)
 	if err == nil && how.LeftBehind {
-		err = t.waive(ctx, cluster.Waiver{Tenant: name, All: true})
+		err = t.waive(ctx, name, nil, func(w *api.Waivers, now time.Time) { w.All = now })
 	}
 	done.Tenant = name
 	for i := 0; i < len(doomed) && err == nil; i++ {
@@ -52,8 +52,7 @@ func (t *Tenants) Shred(ctx context.Context, name string, how api.Shred) (done a
 	}
 	err = cmp.Or(t.noteKeyChange(ctx, name), err)
 	if err == nil {
-		shred := cluster.Shred{Tenant: name, At: t.Pages.Clock().Now().UTC()}
-		err = t.Fleet.update(ctx, func(r *cluster.Record) error { r.NoteShred(shred); return nil })
+		err = t.noteOrder(ctx, cluster.TenantOrder{Kind: cluster.Shred, Tenant: name})
 	}
 	if err == nil {
 		done.Forks, err = t.forksOf(ctx, name)

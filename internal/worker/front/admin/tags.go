@@ -130,7 +130,11 @@ func (t *Tenants) KeepTag(ctx context.Context, tenant, name string, how api.Keep
 	if err != nil {
 		return api.Tag{}, err
 	}
-	return t.orderTag(ctx, tenant, found, history.Order{Do: history.Keep, Name: name, ID: found.Tag.ID, Until: until})
+	tag, err := t.orderTag(ctx, tenant, found, history.Order{Do: history.Keep, Name: name, ID: found.Tag.ID, Until: until})
+	if err == nil {
+		err = t.noteOrder(ctx, cluster.TenantOrder{Kind: cluster.KeepTag, Tenant: tenant, Tag: found.Tag.ID, Until: until})
+	}
+	return tag, err
 }
 
 func (t *Tenants) longerUntil(how api.KeepTag) (time.Time, error) {
@@ -153,9 +157,9 @@ func (t *Tenants) DeleteTag(ctx context.Context, tenant, name string, purge bool
 	order := history.Order{Do: history.Delete, Name: name, ID: found.Tag.ID}
 	if purge {
 		order.Do = history.Purge
-		if err := t.waiveTags(ctx, tenant, []string{found.Tag.Name}); err != nil {
-			return err
-		}
+	}
+	if err := t.waive(ctx, tenant, []string{found.Tag.Name}, nil); err != nil {
+		return err
 	}
 	_, err = t.orderTag(ctx, tenant, found, order)
 	return err
@@ -353,7 +357,7 @@ func (t *Tenants) DeleteGroupTag(ctx context.Context, groupName, name string, pu
 	err = t.changeGroupTag(ctx, groupName, name, func(r *cluster.Record, group string, g *cluster.GroupTag) error {
 		refusal := cmp.Or(history.CheckRemoval(tags.OfGroup(*g), purge, t.Pages.Clock().Passed()), held.checkEnd(r, group, *g))
 		tried = refusal == nil
-		r.EndTag(group, g.ID)
+		held.end(r, group, *g)
 		return refusal
 	})
 	if tried && api.CodeOf(err) == api.NotFound { // the change has met its own result
@@ -364,12 +368,12 @@ func (t *Tenants) DeleteGroupTag(ctx context.Context, groupName, name string, pu
 
 // EndTags ends the groups' tags whose time has passed, and returns them.
 func (t *Tenants) EndTags(ctx context.Context, passed time.Time) (ended []api.Tag, _ error) {
-	over := func(r *cluster.Record, held *heldSurvey) (all map[cluster.TagID]string) {
-		all, ended = map[cluster.TagID]string{}, nil
+	over := func(r *cluster.Record, held *heldSurvey) (all map[string][]cluster.GroupTag) {
+		all, ended = map[string][]cluster.GroupTag{}, nil
 		for group, its := range r.Tags {
 			for _, g := range its {
 				if !g.Until.IsZero() && !g.Until.After(passed) && !r.Unconfirmed() && (held == nil || held.checkEnd(r, group, g) == nil) {
-					all[g.ID], ended = group, append(ended, describeGroupTag(group, g))
+					all[group], ended = append(all[group], g), append(ended, describeGroupTag(group, g))
 				}
 			}
 		}
@@ -383,8 +387,10 @@ func (t *Tenants) EndTags(ctx context.Context, passed time.Time) (ended []api.Ta
 		return nil, err
 	}
 	err = t.Fleet.update(ctx, func(r *cluster.Record) error {
-		for id, group := range over(r, held) {
-			r.EndTag(group, id)
+		for group, its := range over(r, held) {
+			for _, g := range its {
+				held.end(r, group, g)
+			}
 		}
 		return nil
 	})

@@ -66,6 +66,9 @@ func (t *Tenants) SetTenantKey(ctx context.Context, name string, master api.Mast
 			return d, err
 		}
 	}
+	if err := t.noteOrder(ctx, cluster.TenantOrder{Kind: cluster.SetKey, Tenant: name, Key: cluster.OwnKey{Tenant: id.String(), KMS: master.KMS}}); err != nil {
+		return d, err
+	}
 	return t.TenantKey(ctx, name)
 }
 

@@ -115,11 +115,6 @@ func (t *Tenants) Undelete(ctx context.Context, name string, order api.Undelete)
 	if as == name && order.ID == "" {
 		since = old.Head.Born // if a later tenant has been deleted since the listing, this one is no longer the latest
 	}
-	if hasTags(old) && !target.Head.Exists() {
-		if err := deleted.Revive(ctx, t.Storage, old); err != nil {
-			return api.Tenant{}, noStorage(err)
-		}
-	}
 	head, err := t.revive(ctx, old, as, since, order.Point)
 	if outside, ok := errors.AsType[*history.RangeError](err); ok {
 		return api.Tenant{}, api.Errorf(api.OutOfRange, "%v", outside)
@@ -136,11 +131,20 @@ func (t *Tenants) Undelete(ctx context.Context, name string, order api.Undelete)
 
 var errErased = errors.New("the deleted tenant is no longer kept")
 
-// checkKept refuses a tenant that was kept, unless it still is.
+// checkKept refuses a tenant that was kept, unless it still is as it was.
 func (t *Tenants) checkKept(ctx context.Context, k deleted.Tenant) error {
 	record, err := t.state(ctx, k.Key())
-	if err == nil && !record.Head.Exists() {
+	if now, _ := deleted.Read(k.Key(), record.Head); err == nil && (!record.Head.Exists() || now.OnlyTags && !now.Revived && !k.OnlyTags) {
 		return errErased
+	}
+	return err
+}
+
+// reviveByID is for the import of a tenant's backup under its own name, which brings it back as an undelete would.
+func (t *Tenants) reviveByID(ctx context.Context, name, id string) error {
+	kept, err := read(ctx, func(ctx context.Context) ([]deleted.Tenant, error) { return deleted.Named(ctx, t.Storage, name) })
+	if i := slices.IndexFunc(kept, func(k deleted.Tenant) bool { return k.Head.Tenant.String() == id }); i >= 0 {
+		return deleted.Revive(ctx, t.Storage, kept[i])
 	}
 	return err
 }
@@ -185,7 +189,9 @@ func (t *Tenants) revive(ctx context.Context, old deleted.Tenant, as string, sin
 			return lease.Head{}, err
 		}
 	}
-	return t.Provisioner.Fork(ctx, as, since, content, settings, legacy, func() error { return t.checkKept(ctx, old) })
+	return t.Provisioner.Fork(ctx, as, since, content, settings, legacy, func() error {
+		return cmp.Or(deleted.Revive(ctx, t.Storage, old), t.checkKept(ctx, old))
+	})
 }
 
 // settingsOfRevived keeps the group, the limits and the migrations taken. Content from the past is held, as a fork's is.
@@ -217,10 +223,11 @@ func (t *Tenants) settingsOfRevived(ctx context.Context, old deleted.Tenant, at 
 // that is under way either fails, or has made the tenant that goes next. It must be given the names of
 // all their tags that are still to be kept.
 func (t *Tenants) Purge(ctx context.Context, name string, named ...string) error {
-	if err := t.checkPurge(ctx, name, named); err != nil {
-		return err
+	tagged, err := t.checkPurge(ctx, name, named)
+	if err == nil && (tagged || len(named) > 0 || t.Record().MayHaveLost(name)) {
+		err = t.waive(ctx, name, named, func(w *api.Waivers, now time.Time) { w.Endless = now })
 	}
-	if err := t.waiveTags(ctx, name, named); err != nil {
+	if err != nil {
 		return err
 	}
 	for found := false; ; found = true {
@@ -261,14 +268,14 @@ func (t *Tenants) refresh(ctx context.Context) error {
 }
 
 // checkPurge refuses a purge before it has erased any of the name's tenants. Each erasure looks again, since a hold or a tag may come meanwhile.
-func (t *Tenants) checkPurge(ctx context.Context, name string, named []string) error {
+func (t *Tenants) checkPurge(ctx context.Context, name string, named []string) (tagged bool, _ error) {
 	passed := t.Pages.Clock().Passed()
 	if err := cmp.Or(t.verify(ctx), t.checkUnheld(ctx, name)); err != nil {
-		return err
+		return false, err
 	}
 	kept, err := t.kept(ctx, name)
 	if err != nil {
-		return err
+		return false, err
 	}
 	var sources []history.Source
 	for _, k := range kept {
@@ -282,10 +289,10 @@ func (t *Tenants) checkPurge(ctx context.Context, name string, named []string) e
 	for _, s := range sources {
 		its, err := read(ctx, func(ctx context.Context) ([]tags.Tag, error) { return s.Outlines(ctx, passed) })
 		if all = append(all, its...); err != nil {
-			return err
+			return false, err
 		}
 	}
-	return tags.CheckPurge(all, named, passed)
+	return len(all) > 0, tags.CheckPurge(all, named, passed)
 }
 
 // purgeKept says whether the name had deleted tenants. It ends their records, and only then fences any undelete that has seen one.

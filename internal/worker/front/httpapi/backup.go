@@ -22,6 +22,7 @@ func (s *Server) backupRoutes() {
 	s.adminReading(cursorRoute, withBody(http.StatusOK, unnamed(s.Tenants.SaveCursor)))
 	s.admin("GET /v1/backup/names/{stored}", named(s.Tenants.Capture))
 	s.admin("GET /v1/backup/names/{stored}/ready", named(s.Tenants.AwaitWriter))
+	s.admin("GET /v1/backup/names/{stored}/fate", named(s.Tenants.Fate))
 	s.admin("GET /v1/backup/names/{stored}/files/{file}", s.readStored, "size")
 	s.admin("GET /v1/backup/names/{stored}/deleted/{tenant}", func(w *exchange, r *http.Request) error {
 		stored, err := s.Tenants.CaptureDeleted(r.Context(), subject(r), r.PathValue("tenant"), r.FormValue("kept") == "true")

@@ -48,7 +48,7 @@ func (s *Server) importTenant(w *exchange, r *http.Request, body io.Reader) erro
 	if how.KMS != "" && call.SourceOf(r.Context()).Kind != call.AdminToken {
 		return api.Errorf(api.Forbidden, "only the admin token can name a master key")
 	}
-	how.FromBackup = r.Header.Get(api.HeaderFromBackup) == "true"
+	how.FromBackup, how.Revives = r.Header.Get(api.HeaderFromBackup) == "true", r.Header.Get(api.HeaderRevives)
 	imported, err := s.Tenants.Import(r.Context(), subject(r), how, body)
 	return w.reply(http.StatusCreated, imported, err)
 }

@@ -119,6 +119,11 @@ func (p *Provisioner) FromTemplate(ctx context.Context, name, template string, s
 
 // FromFile creates a tenant from an SQLite file or a dump, of up to how.MaxBytes. One that isn't sound creates nothing.
 func (p *Provisioner) FromFile(ctx context.Context, name string, body io.Reader, how api.Import, settings []byte) (lease.Head, error) {
+	return p.FromFileIf(ctx, name, body, how, settings, ctx.Err)
+}
+
+// FromFileIf is [Provisioner.FromFile], but calls last once only the new head is left to publish. An error of that creates nothing.
+func (p *Provisioner) FromFileIf(ctx context.Context, name string, body io.Reader, how api.Import, settings []byte, last func() error) (lease.Head, error) {
 	var legacy Legacy
 	if how.WithKeys {
 		keys, size, err := p.receiveLegacy(body)
@@ -150,10 +155,15 @@ func (p *Provisioner) FromFile(ctx context.Context, name string, body io.Reader,
 		return lease.Head{}, err
 	}
 	return p.create(ctx, name, lease.Content{Size: file.Size, Settings: settings}, &source{
-		open:    func() io.Reader { return io.NewSectionReader(file, 0, file.Size) },
-		verdict: verdict,
-		origin:  Origin{KMS: how.KMS},
-		legacy:  legacy,
+		open: func() io.Reader { return io.NewSectionReader(file, 0, file.Size) },
+		verdict: func() error {
+			if err := verdict(); err != nil {
+				return err
+			}
+			return last()
+		},
+		origin: Origin{KMS: how.KMS},
+		legacy: legacy,
 	})
 }
 

@@ -229,6 +229,9 @@ func (t Tenant) Rows(table Table, passed time.Time) (all []Tag) {
 		if g, governed := t.governing(tag.ID); governed && g.Until.After(tag.Until) {
 			tag.Until = g.Until
 		}
+		if until := t.Keeping.LaterEnds[tag.ID]; until.After(tag.Until) {
+			tag.Until = until
+		}
 		sealed[tag.ID], tag.Life = true, t.life(tag, passed)
 		all = append(all, tag)
 	}
@@ -237,7 +240,7 @@ func (t Tenant) Rows(table Table, passed time.Time) (all []Tag) {
 			tag := OfGroup(g)
 			_, lacking := slices.BinarySearch(g.Lacking, t.Name)
 			gone := t.OnlyTags || t.Manifest.Oldest.Time.Earliest > g.Time.UnixMicro()
-			tag.Lost, tag.Lacking = lacking || gone, lacking && !gone
+			tag.Lost, tag.Lacking, tag.Life = lacking || gone, lacking && !gone, t.life(tag, passed)
 			all = append(all, tag)
 		}
 	}
