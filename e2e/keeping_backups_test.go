@@ -315,3 +315,16 @@ func TestAClusterFromAnEarlierSnapshotHasTheOrdersOfTenantsThatWereUndeletedSinc
 	s.restoreTerminal().Prints("", "tenant key set own", master)
 	s.sqlAt(s.AdminToken, "own", "SELECT n FROM t").gives("7")
 }
+
+func TestNothingIsPrunedBetweenAnOldCopysReturnAndItsAcceptance(t *testing.T) {
+	s, place := startFileSite(t), t.TempDir()
+	s.seven("acme")
+	s.copyStorage()
+	s.cli.Prints("", "tenant legal-hold acme --reason case")
+	s.sqlAt(s.AdminToken, "acme", "UPDATE t SET n = 8").gives("")
+	s.backUp(place)
+	s.putBackStorage()
+	s.backUp(place)
+	s.cli.Fails("migrate confirm", "backup prune --keep-days 0", place)
+	s.placeGives(place, map[string]string{"acme": "7 8"})
+}

@@ -20,19 +20,23 @@ import (
 
 // copyStorage returns a function that puts the copy back, by the steps of the guide to recovering.
 func (s site) copyStorage() (goBack func()) {
-	stores := s.Role(api.RoleStore)
 	s.must(devcluster.StopInOrder(s.Nodes))
-	s.must(copyDirs(stores, "", ".old"))
+	s.must(copyDirs(s.Role(api.RoleStore), "", ".old"))
 	s.must(s.Restart(s.t.Context()))
 	return func() {
-		s.must(devcluster.StopInOrder(s.Nodes))
-		s.must(copyDirs(stores, ".old", ""))
-		for _, n := range s.Role(api.RoleWorker) {
-			s.must(os.Remove(filepath.Join(n.Dir, "cluster", "mark")))
-		}
-		s.must(s.Restart(s.t.Context()))
+		s.putBackStorage()
 		s.terminal().Prints("", "accept-loss --all --yes")
 	}
+}
+
+// putBackStorage takes those steps up to the acceptance of the loss.
+func (s site) putBackStorage() {
+	s.must(devcluster.StopInOrder(s.Nodes))
+	s.must(copyDirs(s.Role(api.RoleStore), ".old", ""))
+	for _, n := range s.Role(api.RoleWorker) {
+		s.must(os.Remove(filepath.Join(n.Dir, "cluster", "mark")))
+	}
+	s.must(s.Restart(s.t.Context()))
 }
 
 // tryBackup runs a command that may fail.
@@ -105,7 +109,7 @@ func TestAShredSparesAKeyThatOnlyTheBackupHasUnlessItIsToldNotTo(t *testing.T) {
 
 	s.create("early", "")
 	s.cli.Prints("Keys destroyed: 1", "tenant shred early") // before the cluster has heard of the lost key
-	s.cli.Fails("", "backup run", place)
+	s.cli.Fails("lacks the latest of 1 tenants, the first being late", "backup run", place)
 	s.cli.Prints("Wrote", "backup export", export("early")...)
 
 	s.create("late", "")
@@ -167,7 +171,8 @@ func TestARestoreFinishesWithoutADeletedTenantThatIsDamaged(t *testing.T) {
 	if complaint := s.restoreCluster(place, "--without", "leaves"); complaint != "" {
 		t.Fatal(complaint)
 	}
-	s.restoreTerminal().Fails("", "query --group default --at december", "SELECT * FROM t")
+	s.restoreTerminal().Fails("OUT_OF_RANGE.*may lack 1 tenants", "query --group default --at december", "SELECT * FROM t")
+	s.admin("POST /v1/query", `{"tenants": ["stays"], "at_tag": "december", "sql": "SELECT * FROM t"}`).has(`7`).has(`"done":true`)
 	s.sqlAt(s.AdminToken, "stays@december", "SELECT * FROM t").gives("7")
 }
 
@@ -209,7 +214,7 @@ func TestATagSaysThatAnAcceptedLossMayHaveTakenCommitsFromIt(t *testing.T) {
 	cli.Prints("acme", "accept-loss --all --yes")
 
 	s.sqlAt(s.AdminToken, "acme@pending", sumOfLines).refused(api.OutOfRange).has("may have lost commits")
-	cli.Fails("", "query --group books --at pending", sumOfLines)
+	cli.Fails("OUT_OF_RANGE", "query --group books --at pending", sumOfLines)
 	s.sqlAt(s.AdminToken, "acme@sealed", sumOfLines).gives("1")
 	s.sqlAt(s.AdminToken, "cold@pending", sumOfLines).gives("5")
 	cli.Prints("Tagged", "tag create pending --tenant acme --at-txid", fmt.Sprint(stored))

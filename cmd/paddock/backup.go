@@ -290,7 +290,7 @@ func (conn *connection) backupPrune() *cobra.Command {
 			last = append(last, fmt.Sprintf("%s (%s)", key, tag))
 		}
 		if slices.Sort(last); len(last) > 0 {
-			said += "\nKept the last copies of tags that storage has lost. To give those up, delete these objects and prune again: " + strings.Join(last, ", ")
+			said += "\nKept the last copies of tags that storage may have lost. To give those up, delete these objects and prune again: " + strings.Join(last, ", ")
 		}
 		return errors.Join(conn.printLine(cmd, pruned, "%s", said), err)
 	})

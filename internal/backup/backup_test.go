@@ -286,9 +286,9 @@ func TestPruningDeletesOnlyWhatARunWrote(t *testing.T) {
 	for _, key := range slices.Concat(foreign, ours) {
 		r.place.objects.Store(key, []byte("old"))
 	}
-	r.mustRun()
+	want := append(foreign, "place", snapshotKey(r.mustRun().Snapshot))
 	r.prune()
-	if left := r.place.keys(""); len(left) != len(foreign)+2 || slices.ContainsFunc(foreign, func(key string) bool { return !slices.Contains(left, key) }) {
+	if left := r.place.keys(""); !slices.Equal(left, slices.Sorted(slices.Values(want))) {
 		t.Errorf("the place has %v", left)
 	}
 	r.place.objects.Store(s3.IdentityKey, []byte("a cluster's"))

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -78,25 +79,33 @@ func TestSnapshotsOfOnlyWhatHasChangedRestoreExactly(t *testing.T) {
 	}
 }
 
-// A watchedPlace counts the reads of what snapshots lead to.
+// A watchedPlace counts the calls about what snapshots lead to. The first read of each part of an index, and the first listing
+// of each folder, are free, since every run tries all objects.
 type watchedPlace struct {
 	Place
 	calls atomic.Int64
+	tried sync.Map
 }
 
-func (p *watchedPlace) note(key string) {
-	if slices.ContainsFunc(dataFolders, func(folder string) bool { return strings.HasPrefix(key, folder) }) {
+func (p *watchedPlace) note(key string, free bool) {
+	_, again := p.tried.LoadOrStore(key, true)
+	if (again || !free) && slices.ContainsFunc(dataFolders, func(folder string) bool { return strings.HasPrefix(key, folder) }) {
 		p.calls.Add(1)
 	}
 }
 
+func (p *watchedPlace) List(ctx context.Context, folder string, visit func(string, Tier) error) error {
+	p.note(folder, true)
+	return p.Place.List(ctx, folder, visit)
+}
+
 func (p *watchedPlace) Get(ctx context.Context, key string) ([]byte, error) {
-	p.note(key)
+	p.note(key, strings.HasPrefix(key, partsFolder))
 	return p.Place.Get(ctx, key)
 }
 
 func (p *watchedPlace) ReadAt(ctx context.Context, key string, offset int64, dst []byte) error {
-	p.note(key)
+	p.note(key, false)
 	return p.Place.ReadAt(ctx, key, offset, dst)
 }
 
@@ -107,26 +116,31 @@ func TestARunReadsOnlyTheIndexAndWhatHasChangedAndAFullPassReadsNoIdleHead(t *te
 	r.used = place
 	r.touch(names...)
 	first := r.mustRun()
-	costs := func(what string, full bool, mostHeads, mostCalls int64) {
+	costs := func(what string, full bool, mostHeads, mostCalls int64) Result {
 		t.Helper()
 		heads.Store(0)
 		place.calls.Store(0)
+		place.tried.Clear()
 		result := r.mustRun()
 		if result.LastFull.IsZero() != full || heads.Load() > mostHeads || place.calls.Load() > mostCalls {
 			t.Errorf("%s took %d heads and %d calls to the place: %+v", what, heads.Load(), place.calls.Load(), result)
 		}
 		r.must(r.holds(result.Snapshot, r.tenants))
+		return result
 	}
-	index := int64(len(r.place.keys(partsFolder)))
-	costs("no change", false, 0, index)
-	r.touch(names[7], "zzz")
-	r.remove(names[8])                           // which ends a part
-	costs("three changes", false, 2*3, index+25) // a deletion has the names read again
+	costs("no change", false, 0, 0)
+	r.touch(names[7], names[9], "zzz")
+	costs("three changes", false, 3, 25)
+	r.ahead.Add(int64(fullEvery))
+	first = costs("the next day's pass", true, 0, 1000)
+	r.touch(names[7], "zzzz")
+	r.remove(names[8])                                     // which ends a part
+	costs("three changes with a deletion", false, 2*3, 25) // which has the names read again, in case one was renamed
 	if last := r.mustRun().LastFull; last.Format(idLayout) != first.Snapshot {
 		t.Errorf("the last full pass is said to have been at %v, and made %s", last, first.Snapshot)
 	}
 	r.ahead.Add(int64(fullEvery))
-	costs("the next day's pass", true, 2*1, 1000) // the tombstone
+	costs("the third day's pass", true, 2*1, 1000) // the tombstone
 }
 
 func TestAnyDoubtMeansAFullPass(t *testing.T) {

@@ -53,7 +53,7 @@ func (w *Workload) backUp(random *rand.Rand) {
 		start, sound := w.History.Now(), false
 		w.newOp(backingUp, w.tenants[0], Worker{}, 0).run(func(o *op) {
 			sound = o.command(history.BackUp, run...) &&
-				(random.IntN(2) == 0 || o.command(pruning, "prune", place, "--keep-days", "0", "--cluster-is-gone")) &&
+				(random.IntN(2) == 0 || o.prune(pruning, place)) &&
 				(random.IntN(4) > 0 || o.command(history.Unpack, "check", place, "--pages"))
 		}, func() {})
 		for i := 0; sound && i < readPerBackup; i++ {
@@ -63,6 +63,20 @@ func (w *Workload) backUp(random *rand.Rand) {
 			<-exported
 		}
 	}
+}
+
+// prune may be refused because a fault hides the cluster's holds, or has left them unconfirmed. It must then succeed without the cluster.
+func (o *op) prune(step history.Step, place string) bool {
+	args := []string{"prune", place, "--keep-days", "0"}
+	if o.command(step, args...) {
+		return true
+	}
+	refused := &o.Sends[len(o.Sends)-1]
+	if !strings.Contains(refused.Message, "--cluster-is-gone") && !strings.Contains(refused.Message, "migrate confirm") {
+		return false
+	}
+	refused.Step = history.BackUp
+	return o.command(step, append(args, "--cluster-is-gone")...)
 }
 
 func (w *Workload) copiers(run []string) (all []*process.Process) {
