@@ -12,7 +12,10 @@ Damage and an unconfirmed record are fields of `Keeping`, beside the hold, and `
 
 **One function for what must not go back.** `Record.Uphold` gives a record the orders of a later one. Workers call it with what their disks remember, and a restore with the place's latest record.
 
-**In the backup, absence proves nothing after a loss.** The last copy of a kept tag or of a key goes only on a *waiver*, which a purge or a shred leaves in the record.
+**In the backup, absence proves nothing after a loss.** The last copy of a tag or of a key goes only if the cluster's `Fate` for that name allows it: storage still has a trace of that tenant and the name has had no loss, or there is a *waiver*.
+Every purge, shred and deletion of a tag leaves one, in a head of that name's own. A state of the place is judged by the groups' tags and the era that it knew, and not by those of today's record.
+
+**What lives in a tenant's head is noted in the record.** Shreds, own master keys and own tags' later ends would go back unnoticed. So the record has the last 256 of each, which workers remember as they do holds. Past that, the status says that there were more.
 
 ## Options that lost
 
@@ -23,7 +26,9 @@ Damage and an unconfirmed record are fields of `Keeping`, beside the hold, and `
 | A second confirmation, for keeping alone | It was the first design. Once workers remember the orders, it adds a command and a state for little. The price is that `migrate confirm` now speaks for more than its name says |
 | Spread holds between nodes, as revocations are | A hold can be lifted, so that needs a tombstone for each, which 0.6.0 wouldn't write. A worker instead forgets an order once it knows that the record dropped it without going back |
 | Put a lost group's tag back | Its tenants may have lost the commits that it stood for. It is only named |
-| A waiver for every purge that names a tag | A bulk of purges would push waivers out of the record, and their tenants would stay in backups for ten years. So waivers count only for names that have had a loss |
+| Waivers in the record, only for names that have had a loss | It was the first design. 250 shreds between two runs pushed the first one's waiver out, and a shred just before a loss had none. Either then never reached the backup |
+| Let each run decide, by whether the era has changed since the last | A shred and a loss between the same two runs still need a waiver, and a follower can see a tenant go back before the era changes |
+| Keep every ended tag in the record while any hold lasts | It would replace the survey of held tenants, but a daily tag for 100 groups under a hold of five years takes 24 MB. So only a name that can't be read is spared those |
 | Restore the deleted tenants after the live ones | A creation could take the name first, with leases that their files have. So their records come before the name's first head |
 | A snapshot whenever the deleted tenants change | Each merges all of a follower's layers. A tip carries their index instead |
 
@@ -39,5 +44,4 @@ The unconfirmed record was at first a problem in the status. A roll waits for ev
 - Workers that have all lost their disks can't tell storage from an old copy, so that too stops expiry until the operator confirms.
 - An open tenant in an old copy may seal a tag that was pending then with earlier content.
 - If every worker has lost its disk and storage is an old copy too, nobody remembers a hold. Nothing expires, but a purge works.
-- A tenant's own master key isn't in the record, so after an old copy only the backup's note of lost keys shows that it is gone.
-- If a head vanishes from a bucket and no loss is ever accepted, a copy that `backup restore` has replaced is pruned with its tags.
+- One last copy of a tag keeps its whole snapshot, or all the copies that were set aside with it, even those of purged tenants. The prune names it.

@@ -286,7 +286,7 @@ func TestPruningDeletesOnlyWhatARunWrote(t *testing.T) {
 	for _, key := range slices.Concat(foreign, ours) {
 		r.place.objects.Store(key, []byte("old"))
 	}
-	want := append(foreign, "place", snapshotKey(r.mustRun().Snapshot))
+	want := slices.Concat(foreign, []string{"place", snapshotKey(r.mustRun().Snapshot)})
 	r.prune()
 	if left := r.place.keys(""); !slices.Equal(left, slices.Sorted(slices.Values(want))) {
 		t.Errorf("the place has %v", left)

@@ -115,7 +115,7 @@ func TestARunReadsOnlyTheIndexAndWhatHasChangedAndAFullPassReadsNoIdleHead(t *te
 	heads, place := r.onS3(), &watchedPlace{Place: r.place}
 	r.used = place
 	r.touch(names...)
-	first := r.mustRun()
+	r.mustRun()
 	costs := func(what string, full bool, mostHeads, mostCalls int64) Result {
 		t.Helper()
 		heads.Store(0)
@@ -132,7 +132,7 @@ func TestARunReadsOnlyTheIndexAndWhatHasChangedAndAFullPassReadsNoIdleHead(t *te
 	r.touch(names[7], names[9], "zzz")
 	costs("three changes", false, 3, 25)
 	r.ahead.Add(int64(fullEvery))
-	first = costs("the next day's pass", true, 0, 1000)
+	first := costs("the next day's pass", true, 0, 1000)
 	r.touch(names[7], "zzzz")
 	r.remove(names[8])                                     // which ends a part
 	costs("three changes with a deletion", false, 2*3, 25) // which has the names read again, in case one was renamed

@@ -12,10 +12,10 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [transactions](#transactions) | 20 | 33 | 0 | 9 | 24 | 1 | 1 |
 | [migrations](#migrations) | 84 | 23 | 0 | 19 | 11 | 8 | 1 |
 | [imports](#imports) | 9 | 20 | 0 | 1 | 8 | 1 | 0 |
-| [tenants](#tenants) | 19 | 28 | 15 | 0 | 9 | 7 | 1 |
-| [backups](#backups) | 60 | 38 | 7 | 23 | 14 | 10 | 0 |
+| [tenants](#tenants) | 19 | 28 | 16 | 1 | 9 | 7 | 1 |
+| [backups](#backups) | 65 | 38 | 10 | 24 | 14 | 10 | 0 |
 | [replication](#replication) | 17 | 3 | 1 | 21 | 3 | 7 | 3 |
-| [storage](#storage) | 27 | 7 | 10 | 45 | 6 | 12 | 3 |
+| [storage](#storage) | 28 | 7 | 11 | 45 | 6 | 12 | 3 |
 | [cluster](#cluster) | 6 | 4 | 0 | 33 | 1 | 4 | 2 |
 | [access](#access) | 2 | 6 | 50 | 7 | 11 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 40 | 11 | 7 | 2 |
@@ -510,6 +510,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | leak | [A cold tenant keeps its history after the retention is lowered](cold-tenant-ignores-lower-retention.md) |
 | leak | [A cold tenant keeps the files of its expired history](cold-tenant-keeps-expired-history.md) |
 | leak | [A deleted tenant outlived a retention that was lowered](deleted-outlives-retention.md) |
+| leak | [An undelete that fails keeps the deleted tenant's tags for good](failed-undelete-keeps-deleted-tenant-for-good.md) |
 | leak | [A tenant that was being stored when its group was encrypted stayed plain for an hour](late-import-stays-plain.md) |
 | leak | [A purge leaves a tenant's value on the stores, in a migration's error](purge-keeps-value-in-migration-error.md) |
 | leak | [A purge left the late upload of an import that had failed and been repeated](purge-leaves-failed-imports-upload.md) |
@@ -521,6 +522,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | leak | [A restored tenant keeps its history for a retention that has been lowered](restored-history-outlasts-retention.md) |
 | leak | [A template kept the words of deleted rows in FTS4 and external-content indexes](template-keeps-deleted-words.md) |
 | leak | [An upload that landed over half a minute after a purge stayed in the bucket](upload-lands-after-purge.md) |
+| outage | [One held tenant whose head is damaged keeps every group's tags from ending](held-tenants-damaged-head-stops-all-tags-ending.md) |
 | refusal | [A tenant that can't be opened can be neither deleted nor purged](damaged-tenant-cannot-be-purged.md) |
 | refusal | [A deleted tenant is refused to an undelete up to a second before its retention ends](deleted-tenant-expires-early.md) |
 | refusal | [An encrypted tenant couldn't be forked if the two names had over 109 characters](encrypted-fork-fails-for-long-names.md) |
@@ -579,6 +581,9 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [Pruning deleted files that Paddock never wrote](prune-deletes-foreign-files.md) |
 | loss | [After one lost object, a prune deleted sound files of a snapshot that it kept](prune-deletes-kept-files-after-one-lost-object.md) |
 | loss | [Pruning a place that was also the cluster's storage deleted the live tenants' files](prune-deletes-live-storage.md) |
+| loss | [A prune erases commits of a tenant that is under a legal hold](prune-erases-held-tenants-commits.md) |
+| loss | [A prune erases the last copy of a group's tag that storage has lost](prune-erases-lost-group-tag.md) |
+| loss | [A prune erases the tags of a tenant whose head has vanished](prune-erases-replaced-copys-tags.md) |
 | loss | [A prune deletes snapshots under a legal hold](prune-ignores-new-hold.md) |
 | loss | [After a prune of a directory, a power cut can bring back a snapshot without its files](prune-syncs-no-deletion.md) |
 | loss | [A prune deleted the last whole snapshot while a loss was being mended](prune-takes-last-whole-snapshot.md) |
@@ -590,6 +595,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A restarted follower drops commits that only it had, with no prune](restarted-follower-drops-expired-commits.md) |
 | loss | [After one blank listing, restore-cluster replaced a live cluster's keys](restore-cluster-overwrites-live-keys.md) |
 | loss | [A restore without a template counts its tenants as restored, and backups of them succeed](restore-without-template-breaks-tenants.md) |
+| loss | [A restored cluster erases the tags of a tenant that was undeleted](restored-cluster-erases-undeleted-tenants-tags.md) |
 | loss | [A restored cluster forgot recent forks, so a rotation left them behind](restored-cluster-forgets-forks-of-keys.md) |
 | loss | [A restored cluster and its backups lack a deleted tenant's ten-year tag](restored-cluster-lacks-deleted-tenants-kept-tag.md) |
 | loss | [`backup restore` put a copy under a retired master key](restored-copy-gets-retired-master-key.md) |
@@ -600,6 +606,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A shred in a restored cluster destroyed kept tags without asking](shred-destroys-tags-left-in-a-backup.md) |
 | loss | [A continuous backup skipped what changed while its machine was suspended](suspended-follower-leaves-a-gap.md) |
 | loss | [A sweep could delete a part of the past of a tenant whose long log 0.4.0 had restored](sweep-misses-late-files-of-long-restore.md) |
+| loss | [A tenant that is restored under its name loses its own tags](tenant-restored-under-its-name-loses-own-tags.md) |
 | loss | [`--without` takes sound pages from a tenant that is in use](without-drops-what-a-tenant-uses.md) |
 | loss | [Giving up a template took its sound pages from the tenants that the restore kept](without-template-drops-sound-pages.md) |
 | wrong | [A deleted tenant's copy was refused for a version that it didn't have](aside-blames-amended-copy.md) |
@@ -641,13 +648,17 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A snapshot lacked the tags of a tenant that had just been deleted](snapshot-misses-a-late-deletions-tags.md) |
 | wrong | [A snapshot paired a bad migration's rows with the amended plan](snapshot-pairs-bad-migration-with-amended-plan.md) |
 | leak | [A cluster that is restored from an earlier snapshot stores a customer's new rows in the clear](cluster-from-earlier-snapshot-drops-customers-key.md) |
+| leak | [A cluster from an earlier snapshot serves a tenant that was undeleted and then shredded](earlier-snapshot-drops-undeleted-tenants-key-and-shred.md) |
 | leak | [A shredded key stayed in a bucket whose versioning was suspended](keys-backup-keeps-shredded-key.md) |
 | leak | [A tenant that a backup missed was given its purged namesake's books](missed-tenant-keeps-purged-namesake.md) |
 | leak | [A prune could leave an erased tenant in the place without a word](prune-hides-what-it-kept.md) |
 | leak | [A copy from a backup was plain, though its tenant had since got a master key](restored-copy-lacks-a-later-master-key.md) |
+| leak | [A shred just before an accepted loss never reaches the keys' place](shred-before-accepted-loss-never-reaches-backup.md) |
 | leak | [A key that was copied during its shred stayed in the keys' place](shred-misses-key-copied-beside-it.md) |
 | leak | [A shred missed the keys that storage had lost](shred-misses-keys-that-storage-lost.md) |
+| leak | [Of many shreds between two backups, the first never reach the keys' place](shreds-push-out-their-waivers.md) |
 | outage | [One archived file ends a tenant's backups for good](archived-file-ends-tenants-backups.md) |
+| outage | [No command gives a held, deleted tenant from a backup](backup-cannot-give-held-deleted-tenant.md) |
 | outage | [A backup's program ignored the cluster's level](backup-ignored-the-level.md) |
 | outage | [A backup run started hundreds of checkpoints at once, and none finished](backup-run-floods-slow-storage.md) |
 | outage | [A damaged part of the index keeps a restore from ever ending](damaged-index-never-ends-a-restore.md) |
@@ -770,6 +781,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [An old copy of storage silently lost the commit of a tenant that had just woken](old-copy-loses-woken-tenants-commit.md) |
 | loss | [An old copy of the bucket is taken for the original](old-copy-of-storage-accepted.md) |
 | loss | [After an outage, running workers take writes on an old copy of storage for seconds](old-copy-served-after-outage.md) |
+| loss | [An old copy of storage silently shortens a tenant's own tag](old-copy-shortens-own-tags-keep.md) |
 | loss | [After a move of slots, an old copy of a later group of stores is served, and the status is well](old-group-passes-after-move.md) |
 | loss | [An old landmark could still displace the newest](old-landmark-displaces-the-newest.md) |
 | loss | [Running workers serve an old copy of a later group of stores, and their writes end the alarm](old-later-group-is-served.md) |
@@ -797,6 +809,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | leak | [A new group that fills up during a move keeps its copies of purged tenants](full-group-keeps-purged-tenant.md) |
 | leak | [A full store never takes the deletions that it missed](full-store-never-takes-deletions-that-it-missed.md) |
 | leak | [A store kept the old heads of tenants that had moved to another group](moved-slot-keeps-old-heads.md) |
+| leak | [An old copy of storage silently undoes `tenant key set`](old-copy-undoes-tenants-own-key.md) |
 | leak | [On S3, one tenant whose head couldn't be read stopped every other tenant's purge](one-damaged-head-stops-all-purges.md) |
 | leak | [A purged tenant stays on a new group's stores if another group is added during a stuck move](purge-misses-passed-over-group.md) |
 | leak | [A purged tenant stays on the new group's stores for as long as its batch is stuck](purge-misses-waiting-batch.md) |

@@ -8,6 +8,6 @@ Severity: loss
 
 **Cause.** An undelete makes a new tenant, and the tags stay with the deleted one. Of those, only the ones with an end outlived its retention.
 
-**Fix.** From level 5, an undelete first marks the deleted tenant's record, and all of a marked one's tags stay until they are deleted. Keeping every deleted tenant's tags would have broken the promise that a deleted tenant goes with the retention.
+**Fix.** From level 5, an undelete marks the deleted tenant's record, and all of a marked one's tags stay until they are deleted. Keeping every deleted tenant's tags would have broken the promise that a deleted tenant goes with the retention.
 
 `TestATenantThatWasUndeletedKeepsItsTags` shows it.
