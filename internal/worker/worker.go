@@ -206,7 +206,7 @@ func (w *worker) openData(context.Context) (err error) {
 	memoryGovernor := &memoryGovernor{budget: w.budget, lend: w.pages.Lend}
 	w.node.Peers().LimitArrivals(w.budget.forwarded / 2)
 	if w.engine, err = engine.New(engine.Config{
-		BatonKey: token.BatonKey(w.Node.Key()), TempDir: temp,
+		BatonKey: token.BatonKey(w.Node.Key()), TempDir: temp, SchemaMemory: w.budget.schemas,
 		Memory: w.budget.idle, BusyMemory: w.budget.sqlite, StatementMemory: w.budget.statement, Overdrawn: memoryGovernor.makeRoomForSQLite,
 		LongWork: threads.LongWork, Clock: w.clock, Metrics: w.Node.Metrics,
 	}); err != nil {

@@ -23,7 +23,7 @@ func (d *Database) Borrow(ctx context.Context, l *loan.Loan, clients stock.Polic
 		return nil, err
 	}
 	if d.defined.Swap(f.defined) != f.defined {
-		d.schema.Store(nil)
+		d.forgetSchema()
 	}
 	f.heardAt, f.clients = d.engine.now(), clients
 	b := &Borrowed{lentRun{db: d, ctx: ctx, name: l.Name, footing: &f, limits: f.limits}}

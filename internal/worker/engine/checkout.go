@@ -262,7 +262,7 @@ func (c *checkout) keptMemory(answerBytes int) int64 {
 	if o := c.x.req.offered; o != nil {
 		answerBytes += o.Bytes + len(c.x.req.Body)
 	}
-	return int64(c.stored.Size()+answerBytes) + c.x.footprint()
+	return int64(c.stored.Size()+answerBytes) + c.x.occupied()
 }
 
 // keep claims the memory of a stream that the writer is about to hold.

@@ -35,7 +35,7 @@ type Database struct {
 	serial   uint64 // tells it from every other Database of the engine, earlier ones too
 	pages    *pages.DB
 	limits   atomic.Pointer[Limits]
-	schema   atomic.Pointer[sqlite.Schema] // as last seen; may be nil
+	schema   sqlite.SchemaSlot // as last seen; may be empty
 	shapes   hrana.Shapes
 	habits   concurrent.Habits
 	hotspots concurrent.Hotspots
@@ -189,18 +189,5 @@ func (d *Database) Close() {
 	d.rehearsals.Close()
 	d.Resume()
 	d.streams.checkAll()
-}
-
-// schemaOf returns the schema of on's pages, from memory if it hasn't changed.
-func (d *Database) schemaOf(on sqlite.Binding, room *sqlite.Probe) (*sqlite.Schema, error) {
-	if known := d.schema.Load(); known != nil && on.Version != (sqlite.Version{}) {
-		if fits, err := known.Fits(on.Ctx, on.Pages, room); fits || err != nil {
-			return known, err
-		}
-	}
-	schema, err := sqlite.ReadSchema(on.Ctx, on.Pages)
-	if err == nil && on.Version != (sqlite.Version{}) { // a draft may yet be dropped
-		d.schema.Store(schema)
-	}
-	return schema, err
+	d.engine.schemas.Close(&d.schema)
 }

@@ -45,6 +45,8 @@ type Config struct {
 	BusyMemory int64
 	// StatementMemory, if set, is the most that any tenant's limit memory_bytes counts for.
 	StatementMemory int64
+	// SchemaMemory is for the schemas that are kept between requests. 256 MiB if zero.
+	SchemaMemory int64
 	// Overdrawn, if set, hears how much more than BusyMemory the connections are about to take, whenever that may have changed.
 	Overdrawn func(bytes int64)
 	// LongWork, if set, hears when long statements begin to run, and when there are no more.
@@ -149,6 +151,7 @@ var (
 type Engine struct {
 	cfg     Config
 	pool    *sqlite.Pool
+	schemas *sqlite.SchemaCache
 	cpu     *admit.CPU
 	running *admit.Pool // the memory of statements
 	held    *admit.Pool // the memory of streams and cursors that wait for their clients
@@ -189,6 +192,7 @@ func New(cfg Config) (*Engine, error) {
 	e := &Engine{
 		cfg:     cfg,
 		pool:    sqlite.NewPool(tempDir, cfg.Memory),
+		schemas: sqlite.NewSchemaCache(cmp.Or(cfg.SchemaMemory, 256<<20)),
 		cpu:     admit.NewCPU(threads.Cores(), cfg.LongWork),
 		running: admit.NewPool("writer's memory for running statements", cfg.BusyMemory/2),
 		held:    admit.NewPool("writer's memory for open transactions and cursors", cfg.BusyMemory/2),

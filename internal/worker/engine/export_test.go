@@ -12,3 +12,23 @@ func (e *Engine) Prepares() int64 { return e.pool.Prepares() }
 
 // Running returns how many statements wait for a core, and the memory that all have claimed.
 func (e *Engine) Running() (waiting int, bytes int64) { return e.cpu.Waiting(), e.running.Used() }
+
+// SchemaBytes returns the memory of the schemas that it keeps.
+func (e *Engine) SchemaBytes() int64 { return e.schemas.Used() }
+
+// KeepsSchema says whether the next request will find the schema in memory.
+func (d *Database) KeepsSchema() bool { return d.schema.Load() != nil }
+
+// FillRunning takes all the memory for running statements, until free is called.
+func (e *Engine) FillRunning() (free func()) {
+	share, overdraft := e.running.Claim("one"), e.running.Claim("another")
+	share.Force(e.running.Size())
+	_ = overdraft.Grow(e.running.Size()) // nobody else has it
+	return func() {
+		share.Release()
+		overdraft.Release()
+	}
+}
+
+// WaitingForMemory returns how many requests do.
+func (e *Engine) WaitingForMemory() int { return e.running.Waiting() }

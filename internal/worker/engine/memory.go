@@ -66,7 +66,7 @@ func (m *meter) claimMemory(more int64) error {
 		paid = max(paid, m.inherited)
 	}
 	// Sorts keep the ends of their files in memory, and an answer is copied as it grows.
-	sql := max(0, more+m.session.footprint()-paid)
+	sql := max(0, more+m.session.occupied()-paid)
 	need := max(sql+sql/4+m.req.decoded, m.req.bodyMemory) + 2*int64(max(m.answerBytes(), m.answerClaimed))
 	if need <= max(freeMemory, m.req.memory.Bytes()) {
 		return nil

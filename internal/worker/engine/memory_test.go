@@ -3,6 +3,7 @@ package engine_test
 import (
 	"context"
 	"runtime"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -126,3 +127,10 @@ type reportingLog struct {
 }
 
 func (l reportingLog) Busy() { l.report() }
+
+func TestARaisedResultLimitCountsOnlyAsFarAsTheWorkersMemory(t *testing.T) {
+	tn := newTenant(t, newEngineWith(t, engine.Config{StatementMemory: 40 << 20}), counter)
+	tn.SetLimits(engine.Limits{ResultBytes: 1 << 30})
+	got := tn.stream().want(`SELECT zeroblob(1000000) FROM generate_series(1, 50)`, "RESPONSE_TOO_LARGE")
+	equal(t, strings.Contains(got.Error.Message, "result_bytes = 41943040"), true)
+}

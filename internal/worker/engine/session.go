@@ -92,6 +92,14 @@ func (s *session) footprint() int64 {
 	return s.conn.Memory() + s.tx.memory()
 }
 
+// occupied is the footprint with the connection's schema. The worker's pools count that, and the tenant's limit doesn't.
+func (s *session) occupied() int64 {
+	if s.conn == nil {
+		return 0
+	}
+	return s.footprint() + s.conn.SchemaMemory()
+}
+
 // ordinaryMemory is what a connection may take without counting towards its tenant's total.
 const ordinaryMemory = 8 << 20
 
@@ -126,7 +134,7 @@ func (s *session) settleSchema() {
 		if s.turn == writing {
 			s.owner.rowIDs.ForgetIfStale()
 		}
-		s.owner.schema.Store(nil)
+		s.owner.forgetSchema()
 		s.owner.defined.Add(1)
 	}
 }

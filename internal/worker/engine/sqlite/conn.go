@@ -274,7 +274,7 @@ func (c *Conn) Break() { c.broken = true }
 func (c *Conn) Inherited() int64 { return c.inherited.memory }
 
 // Memory returns the bytes that c occupies.
-func (c *Conn) Memory() int64 { return c.db.Memory() }
+func (c *Conn) Memory() int64 { return c.db.Memory() + c.db.SharedObjectBytes() }
 
 // Close rolls back the open transaction and frees c.
 func (c *Conn) Close() {

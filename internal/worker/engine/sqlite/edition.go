@@ -16,7 +16,8 @@ import (
 // that it shares with few.
 type edition struct {
 	*core.Edition
-	debt atomic.Int32 // which each of its requests lowers by one
+	debt  atomic.Int32 // which each of its requests lowers by one
+	share atomic.Int64 // of its bytes, for each database that has it
 }
 
 const (
@@ -36,10 +37,13 @@ func editionOf(sum fingerprint, rows []record) *edition {
 		return e
 	}
 	objects := make([]unique.Handle[core.Object], len(rows))
+	var bytes int64
 	for i, row := range rows {
 		objects[i] = core.NewObject(row[kindColumn], row[nameColumn], row[tableColumn], row[sqlColumn])
+		bytes += objects[i].Value().Bytes()
 	}
 	e := &edition{Edition: core.NewEdition(objects)}
+	e.share.Store(bytes)
 	editions.Put(sum, weak.Make(e))
 	return e
 }

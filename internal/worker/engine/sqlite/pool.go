@@ -212,7 +212,7 @@ func (p *Pool) Put(c *Conn) {
 		return
 	}
 	of, idle := c.class(), spare{c, thisCore(), c.version, time.Now()}
-	c.idleBytes = c.Memory() + connGoBytes
+	c.idleBytes = c.Memory() + c.SchemaMemory() + connGoBytes
 	p.mu.Lock()
 	if of.particular() {
 		p.particular++

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"unique"
 	"unsafe"
 
@@ -26,7 +27,14 @@ type Catalog struct {
 	Roots    []uint32 // of each object, or 0
 	Cookie   uint32   // the schema's version, from the file's header
 	Analyzed bool     // it has statistics
+
+	reading uint64 // which no other has, and isn't 0
 }
+
+var lastReading atomic.Uint64
+
+// NewCatalog returns one that its caller fills.
+func NewCatalog(cookie uint32) *Catalog { return &Catalog{Cookie: cookie, reading: lastReading.Add(1)} }
 
 // An Object is a row of sqlite_schema, without its root page.
 type Object struct {
@@ -44,6 +52,11 @@ type Definition struct{ Kind, Name, Table, SQL string }
 
 // Definition returns o's.
 func (o Object) Definition() Definition { return Definition{o.kind, o.name, o.table, o.sql} }
+
+// Bytes returns the memory that o takes, with its places in the tables that find it.
+func (o Object) Bytes() int64 {
+	return int64(384 + len(o.kind) + len(o.name) + len(o.table) + len(o.sql) + len(o.folded) + len(o.owner) + len(o.references))
+}
 
 // IsVirtual says whether a row of sqlite_schema defines a virtual table.
 func IsVirtual(kind, sql string) bool {
@@ -89,8 +102,9 @@ const (
 )
 
 // A parse is as much of an edition as SQLite has parsed. Names are folded.
+// It holds only that much, since it may outlast every database that has the edition.
 type parse struct {
-	*Edition
+	edition uint64 // its serial. Only a parse of the current catalog's is ever given to SQLite
 	slot    int32
 	names   map[string]bool // of the tables and views that it has
 	parents map[string]bool // whose foreign keys it has looked for
@@ -101,6 +115,7 @@ type parse struct {
 	// These are for the shared ones.
 	parked     [schemaSize]byte // SQLite's structure
 	statements int
+	trees      map[int]unique.Handle[Object] // the objects that have root pages, by their positions
 }
 
 // Reset forgets the parsed schema, and goes on with a catalog. With nil, SQLite reads the schema itself.
@@ -112,7 +127,7 @@ func (c *Conn) Reset(catalog *Catalog) {
 
 func (m *machine) use(catalog *Catalog) {
 	if m.catalog = catalog; catalog != nil {
-		m.parsed.Edition = catalog.Edition
+		m.parsed.edition = catalog.Serial
 	}
 }
 
@@ -169,6 +184,10 @@ func (m *machine) clearSchema(schema int32) {
 		clear(p.names)
 		clear(p.parents)
 		clear(p.tables)
+		for _, tree := range p.trees {
+			m.treeBytes -= tree.Value().Bytes()
+		}
+		clear(p.trees)
 		p.views, p.virtual = p.views[:0], p.virtual[:0]
 	}
 	m._sqlite3SchemaClear(schema)
@@ -217,7 +236,7 @@ func (m *machine) findTable(hash, name int32) int32 {
 }
 
 func (m *machine) parseIndex(name string) {
-	for _, handle := range m.parsed.Objects {
+	for _, handle := range m.catalog.Objects {
 		if o := handle.Value(); o.kind == "index" && o.folded == name {
 			m.parseTable(o.owner)
 		}
@@ -234,8 +253,8 @@ func (m *machine) parseTable(name string) {
 		panic(&Error{Code: interrupted})
 	}
 	// SQLite protects the tables that hold a virtual table's data only if it knows the virtual table.
-	holds := slices.Contains(p.Edition.virtual, holderOf(name)) && name != "sqlite_sequence"
-	if p.slot != ownSlot && (holds || slices.Contains(p.Edition.virtual, name)) {
+	holds := slices.Contains(m.catalog.virtual, holderOf(name)) && name != "sqlite_sequence"
+	if p.slot != ownSlot && (holds || slices.Contains(m.catalog.virtual, name)) {
 		m.compiled.private = true
 		return
 	}
@@ -243,7 +262,7 @@ func (m *machine) parseTable(name string) {
 		m.parseTable(holderOf(name))
 	}
 	counts := false
-	for position, handle := range p.Objects {
+	for position, handle := range m.catalog.Objects {
 		o := handle.Value()
 		if o.owner != name {
 			continue
@@ -282,6 +301,10 @@ func (m *machine) parseObject(o *Object, position int) {
 	root := "0"
 	if m.catalog.Roots[position] != 0 {
 		root = strconv.Itoa(rootMark | int(m.parsed.slot)<<positionBits | position)
+		if _, has := m.parsed.trees[position]; !has && m.parsed.slot != ownSlot {
+			m.parsed.trees[position] = m.catalog.Objects[position]
+			m.treeBytes += o.Bytes()
+		}
 	}
 	const rowAt, messageAt = 32, 56
 	state := m.push()
@@ -324,7 +347,7 @@ func (m *machine) parseChildren(parent int32) {
 	if p.parents[name] {
 		return
 	}
-	for _, handle := range p.Objects {
+	for _, handle := range m.catalog.Objects {
 		if o := handle.Value(); o.mayReference(name) {
 			m.parseTable(o.owner)
 		}
@@ -364,9 +387,9 @@ func (m *machine) rootPage(btree, root int32) int32 {
 		return root
 	}
 	p, position := m.locate(root)
-	if objects := m.catalog.Objects; p.Edition != m.catalog.Edition {
+	if objects := m.catalog.Objects; p.edition != m.catalog.Serial {
 		// This panics if the database has no such object, so a program opens none that it wasn't made for.
-		if o := p.Objects[position]; position >= len(objects) || objects[position] != o {
+		if o := p.trees[position]; position >= len(objects) || objects[position] != o {
 			position = slices.Index(objects, o)
 		}
 	}
@@ -376,7 +399,7 @@ func (m *machine) rootPage(btree, root int32) int32 {
 // locate returns the parse and the position that a number names, or nil if it is no root page.
 func (m *machine) locate(root int32) (*parse, int) {
 	slot, position := int(uint32(root-rootMark)>>positionBits), int(root&(MaxObjects-1))
-	if slot >= len(m.parses) || m.parses[slot] == nil || position >= len(m.parses[slot].Objects) {
+	if slot >= len(m.parses) || m.parses[slot] == nil {
 		return nil, 0
 	}
 	return m.parses[slot], position
@@ -421,6 +444,9 @@ func (m *machine) translateCookie(btree, cookie int32) {
 	}
 	m.set32(cookie, m.get32(m.mainSchema()+schemaCookie))
 }
+
+// SharedObjectBytes returns the memory, outside SQLite's, that c's shared statements keep in use.
+func (c *Conn) SharedObjectBytes() int64 { return c.m.treeBytes }
 
 // Modules counts the modules of virtual tables. SQLite registers some when a statement first names them.
 func (c *Conn) Modules() int { return int(c.m.get32(c.m.db + dbModuleCount)) }

@@ -46,6 +46,15 @@ func NewEdition(objects []unique.Handle[Object]) *Edition {
 	return e
 }
 
+// OwnBytes returns the memory that e takes beside its objects.
+func (e *Edition) OwnBytes() int64 {
+	bytes := 512 + 8*len(e.Objects) + 16*len(e.virtual)
+	for literal := range e.indexed {
+		bytes += 48 + len(literal)
+	}
+	return int64(bytes)
+}
+
 // Indexed returns the literals that a statement may have to spell out for SQLite to use an index. Don't change it.
 func (e *Edition) Indexed() map[string]bool { return e.indexed }
 

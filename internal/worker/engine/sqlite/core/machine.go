@@ -34,10 +34,11 @@ type machine struct {
 	stamp  uint32
 	doubts Doubts
 
-	catalog  *Catalog  // of the current database; nil if SQLite reads the schema itself
-	parses   []*parse  // by slot, with gaps. The first is the database's own
-	parsed   *parse    // the one that SQLite has
-	compiled *compiled // nil unless a shared statement is being prepared
+	catalog   *Catalog  // of the current database; nil if SQLite reads the schema itself
+	parses    []*parse  // by slot, with gaps. The first is the database's own
+	parsed    *parse    // the one that SQLite has
+	treeBytes int64     // of the objects in all of them
+	compiled  *compiled // nil unless a shared statement is being prepared
 
 	nested        int  // calls by virtual tables that are under way, and may prepare a statement; see also learnColumns and preparePlainly
 	inSchemas     int  // triggers and foreign keys that are being compiled, which are no part of the sender's statement

@@ -22,7 +22,7 @@ type Sample struct{ Index, Equal, Less, DistinctLess, Key string }
 
 // estimates is what statistics change in a table.
 type estimates struct {
-	of *Catalog // whose statistics it has; nil for none
+	of uint64 // the reading of the catalog whose statistics it has; 0 for none
 
 	rowSize uint16 // these two as they are without any
 	indexes []indexDefaults
@@ -80,16 +80,16 @@ func (m *machine) plannedSource(builder int32) int32 {
 
 // estimate gives a table the statistics of the current catalog's database, as sqlite3AnalysisLoad would.
 func (m *machine) estimate(table int32, e *estimates) {
-	of := m.catalog
-	if !of.Analyzed || m.compiled != nil && m.compiled.args == nil {
-		of = nil
+	of := m.catalog.reading
+	if !m.catalog.Analyzed || m.compiled != nil && m.compiled.args == nil {
+		of = 0
 	}
 	if e.of == of {
 		return
 	}
 	e.of = of
 	var statistics Statistics
-	if of != nil {
+	if of != 0 {
 		statistics = m.host.Statistics(Fold(m.peekString(m.get32(table + tableName))))
 	}
 

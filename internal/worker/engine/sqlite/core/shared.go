@@ -87,7 +87,7 @@ func (m *machine) prepareShared(sql []byte, bound int32, args []sqlcall.Arg) (s 
 	if s == nil {
 		return nil, 0, err
 	}
-	if c.hasText || p.collates { // or else no pattern's prefix can have had a say in what it does
+	if c.hasText || m.catalog.collates { // or else no pattern's prefix can have had a say in what it does
 		c.Guards = append(c.Guards, c.prefixes...)
 	}
 	c.Needs = unique.Make(needs{joined(c.names), joined(c.parents)})
@@ -113,7 +113,7 @@ func (m *machine) sharedParse() *parse {
 	for _, p := range m.parses[ownSlot+1:] {
 		switch {
 		case p == nil:
-		case p.Edition == m.catalog.Edition:
+		case p.edition == m.catalog.Serial:
 			return p
 		case p.statements == 0:
 			spare = append(spare, p)
@@ -126,7 +126,7 @@ func (m *machine) sharedParse() *parse {
 		m.parses[spare[i].slot] = nil
 	}
 	p := m.newParse()
-	p.Edition = m.catalog.Edition
+	p.edition, p.trees = m.catalog.Serial, map[int]unique.Handle[Object]{}
 	// It starts with no tables and as not yet read, but with the settings that follow those.
 	copy(p.parked[schemaFormat:], m.bytes(m.mainSchema(), schemaSize)[schemaFormat:])
 	clear(p.parked[schemaFlags:][:2])
@@ -180,7 +180,9 @@ func (m *machine) hashOp(op int32, sum uint64) uint64 {
 	fields := [opP4]byte(m.bytes(op, opP4))
 	for _, at := range [...]int32{opP2 - 4, opP2} {
 		if p, position := m.locate(m.get32(op + at)); p != nil {
-			binary.LittleEndian.PutUint32(fields[at:], uint32(xxh3.HashString(p.Objects[position].Value().name)))
+			if tree, is := p.trees[position]; is {
+				binary.LittleEndian.PutUint32(fields[at:], uint32(xxh3.HashString(tree.Value().name)))
+			}
 		}
 	}
 	return xxh3.HashSeed(fields[:], sum)

@@ -1,0 +1,60 @@
+package engine
+
+import (
+	"context"
+
+	"paddock/internal/base/loop"
+	"paddock/internal/worker/engine/sqlite"
+)
+
+const (
+	// freeSchema is how much of a schema's pages may be read without a claim.
+	freeSchema = 128 << 10
+	// schemaCopies is how often those are in memory meanwhile: as pages, as rows, and as objects with their folded names.
+	schemaCopies = 8
+)
+
+// A claimer makes sure of memory, as an [admit.Claim] does.
+type claimer interface{ Grow(bytes int64) error }
+
+// schemaOf returns the schema of on's pages, from memory if it hasn't changed.
+func (d *Database) schemaOf(on sqlite.Binding, room *sqlite.Probe, memory claimer) (*sqlite.Schema, error) {
+	if known := d.schema.Load(); known != nil && on.Version != (sqlite.Version{}) {
+		if fits, err := known.Fits(on.Ctx, on.Pages, room); fits || err != nil {
+			return known, err
+		}
+	}
+	schema, err := sqlite.ReadSchema(on.Ctx, &schemaPages{Pages: on.Pages, memory: memory, left: freeSchema})
+	if err == nil && on.Version != (sqlite.Version{}) { // a draft may yet be dropped
+		d.engine.schemas.Store(&d.schema, schema)
+	}
+	return schema, err
+}
+
+func (d *Database) forgetSchema() { d.engine.schemas.Store(&d.schema, nil) }
+
+// schemaPages claim memory as a schema is read from them.
+type schemaPages struct {
+	sqlite.Pages
+	memory        claimer
+	left, claimed int64 // bytes of pages
+}
+
+func (p *schemaPages) ReadAt(ctx context.Context, page []byte, offset int64) (int, error) {
+	if p.left -= int64(len(page)); p.left < 0 {
+		loop.Block()
+		p.left, p.claimed = p.left+freeSchema, p.claimed+freeSchema
+		if err := p.memory.Grow(schemaCopies * p.claimed); err != nil {
+			return 0, err
+		}
+	}
+	return p.Pages.ReadAt(ctx, page, offset)
+}
+
+// A schemaMeter claims from a request's memory, and waits for that as its statements do.
+type schemaMeter meter
+
+func (s *schemaMeter) Grow(bytes int64) error {
+	m := (*meter)(s)
+	return m.offTheClock(func() error { return m.claimMemory(bytes) })
+}
