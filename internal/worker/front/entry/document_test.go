@@ -18,7 +18,7 @@ func TestDecodingTakesNoMoreThanItsClaim(t *testing.T) {
 		return `{"` + field + `":[` + strings.Repeat(item+",", 50_000) + item + "]}"
 	}
 	for _, body := range []string{
-		list("args", "1"), list("args", "{}"), list("args", `{"base64":""}`), list("tenants", `"a"`), list("migrations", "{}"),
+		list("args", "1"), list("args", "{}"), list("args", `{"base64":""}`), list("tenants", `"a"`), list("then", "{}"),
 		`{"args":["` + strings.Repeat("x", 1<<20) + `"]}`, `{"sql":"` + strings.Repeat(`\\\",`, 1<<18) + `"}`,
 	} {
 		var before, after runtime.MemStats
@@ -28,7 +28,7 @@ func TestDecodingTakesNoMoreThanItsClaim(t *testing.T) {
 			t.Fatal(err)
 		}
 		var into any = new(api.Fix)
-		if strings.HasPrefix(body, `{"migrations"`) {
+		if strings.HasPrefix(body, `{"then"`) {
 			into = new(api.AddMigrations)
 		}
 		_ = json.NewDecoder(bytes.NewReader(document.Text)).Decode(into) // a refusal takes memory too

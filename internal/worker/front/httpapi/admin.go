@@ -87,7 +87,7 @@ func (w *exchange) unmarshal(body []byte, into any) error {
 	decoder := json.NewDecoder(bytes.NewReader(w.body))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(into); err != nil {
-		return api.Errorf(api.BadRequest, "the body isn't the JSON that this call takes: %v", err)
+		return api.Errorf(api.BadRequest, "the body isn't the JSON that this call takes: %.500v", err)
 	}
 	if decoder.InputOffset() != int64(len(w.body)) {
 		return api.Errorf(api.BadRequest, "the body goes on after its JSON value")

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"strings"
 
 	"paddock/internal/base/sqltext"
@@ -34,4 +35,18 @@ func detailOf(body []byte) string {
 		kept = append(kept, piece...)
 	}
 	return string(kept[:min(len(kept), audit.MaxDetail)])
+}
+
+// auditedText cuts a text that nobody has checked, before it is encoded for the audit log.
+func auditedText(text string) string { return text[:min(len(text), audit.MaxDetail)] }
+
+// auditedList does so for the first names of a list, and counts the rest.
+func auditedList(names []string, most int) (kept []string) {
+	for _, name := range names[:min(len(names), most)] {
+		kept = append(kept, auditedText(name))
+	}
+	if more := len(names) - len(kept); more > 0 {
+		kept = append(kept, fmt.Sprintf("and %d more", more))
+	}
+	return kept
 }

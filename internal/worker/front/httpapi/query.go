@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"fmt"
 	"io"
 	"net/http"
-	"slices"
 
 	"paddock/api"
 	"paddock/internal/base/call"
@@ -72,16 +70,9 @@ func (s *Server) serveQuery(w *exchange, r *http.Request, fix *api.Fix, body any
 
 // withoutValues describes a query or a fix for the audit log, which holds no tenant's data.
 func withoutValues(fix api.Fix) []byte {
-	if more := len(fix.Tenants) - auditedNames; more > 0 {
-		fix.Tenants = append(slices.Clone(fix.Tenants[:auditedNames]), fmt.Sprintf("and %d more", more))
-	}
-	fix.Tenants = slices.Clone(fix.Tenants)
-	texts := []*string{&fix.Group, &fix.Prefix, &fix.Key, &fix.After, &fix.AtTag}
-	for i := range fix.Tenants {
-		texts = append(texts, &fix.Tenants[i])
-	}
-	for _, text := range texts { // none has been checked yet
-		*text = (*text)[:min(len(*text), audit.MaxDetail)]
+	fix.Tenants = auditedList(fix.Tenants, auditedNames)
+	for _, text := range []*string{&fix.Group, &fix.Prefix, &fix.Key, &fix.After, &fix.AtTag} {
+		*text = auditedText(*text)
 	}
 	text, _ := json.Marshal(struct { // of plain fields
 		api.Selector

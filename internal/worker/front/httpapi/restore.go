@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"paddock/api"
+	"paddock/internal/worker/front/audit"
 )
 
 const (
@@ -26,7 +27,8 @@ func (s *Server) beginRebuild(w *exchange, r *http.Request) error {
 	var order api.Rebuild
 	err := w.decodeUpTo(r, &order, maxRebuild)
 	// This is what the logs keep, so it must never have the bucket's keys.
-	w.body, _ = json.Marshal(map[string]any{"place": order.Place, "without": order.Without, "keep_tokens": order.KeepTokens, "dry_run": order.DryRun}) // such values can't fail
+	place, without := auditedText(order.Place), auditedList(order.Without, audit.MaxDetail/len(`"a",`))
+	w.body, _ = json.Marshal(map[string]any{"place": place, "without": without, "keep_tokens": order.KeepTokens, "dry_run": order.DryRun}) // such values can't fail
 	if err != nil {
 		return err
 	}
