@@ -103,7 +103,11 @@ func (r *reader) line(line string) error {
 		return fmt.Errorf("line %d: %w", r.lines+1, errFailedDump)
 	}
 	var complete []Statement
-	r.feed(strings.TrimSuffix(line, "\n"), func(one Statement) bool {
+	ended := line
+	if !strings.HasSuffix(line, "\n") {
+		ended += "\n"
+	}
+	r.feed(ended, func(one Statement) bool {
 		if complete = append(complete, one); len(complete) == maxHeld {
 			r.emit(complete...)
 			complete = complete[:0]

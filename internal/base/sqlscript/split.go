@@ -63,17 +63,17 @@ type Splitter struct {
 
 // Feed takes a line without its ending, and returns the statements that it completes.
 func (s *Splitter) Feed(line string) (complete []Statement) {
-	s.feed(line, func(one Statement) bool {
+	s.feed(line+"\n", func(one Statement) bool {
 		complete = append(complete, one)
 		return true
 	})
 	return complete
 }
 
-// feed is [Splitter.Feed], but passes on each statement at once, for as long as more are wanted.
+// feed is [Splitter.Feed], but takes the line with its LF, and passes on each statement at once, for as long as more are wanted.
 func (s *Splitter) feed(line string, yield func(Statement) bool) {
 	s.lines, s.toEnd = s.lines+1, ""
-	for rest := line + "\n"; rest != ""; {
+	for rest := line; rest != ""; {
 		if !s.Unfinished() && rest[0] == '.' {
 			s.toEnd = strings.TrimSuffix(rest, "\n")
 			yield(Statement{Text: strings.TrimSuffix(s.toEnd, "\r"), Line: s.lines})

@@ -38,8 +38,8 @@ func (v Converter) Load(ctx context.Context, dump io.Reader, file *fsutil.TempFi
 	}
 	size, err = v.editFile(ctx, file, size, how.MaxBytes, func(f *editedFile) error {
 		defer f.Conn().AllowQuoted(sqlite.TextAnywhere)()
-		l := loader{editedFile: f, rewriter: sqlscript.Rewriter{IntoEmpty: true}, dialect: dialect}
-		err := l.load(bufio.NewReaderSize(awaited{buffered, &f.check}, 256<<10))
+		l := loader{editedFile: f, dump: buffered, rewriter: sqlscript.Rewriter{IntoEmpty: true}, dialect: dialect}
+		err := l.load()
 		own, _ := errors.AsType[*sqlcall.Error](err)
 		switch {
 		case err == nil, ctx.Err() != nil:
@@ -99,19 +99,10 @@ func asBadDump(err error) error {
 	return api.Errorf(api.BadDatabase, "the dump can't be loaded: %v", explainSchema(err))
 }
 
-// awaited is a reader for which a check gives up its core.
-type awaited struct {
-	io.Reader
-	by *check
-}
-
-func (r awaited) Read(p []byte) (int, error) {
-	r.by.Stall()
-	return r.Reader.Read(p)
-}
-
 type loader struct {
 	*editedFile
+	dump      io.Reader
+	unrun     int64 // bytes that have been read since the last statement
 	rewriter  sqlscript.Rewriter
 	dialect   string // as the dump has declared it, if it has
 	gathering bool   // rows that have no transaction, in one of its own
@@ -119,14 +110,33 @@ type loader struct {
 	undone    bool   // the last of those was a ROLLBACK
 }
 
-func (l *loader) load(dump io.Reader) error {
+const (
+	// dumpPiece is how much of a dump is read at a time.
+	dumpPiece = 256 << 10
+	// statementCopies is how often a statement is in memory before it runs, with the room that buffers have to spare.
+	statementCopies = 6
+)
+
+// Read claims a statement's memory as that arrives, and gives up the core while it waits.
+func (l *loader) Read(p []byte) (int, error) {
+	if err := l.Hold(statementCopies * l.unrun); err != nil {
+		return 0, err
+	}
+	l.Stall()
+	n, err := l.dump.Read(p[:min(len(p), dumpPiece)])
+	l.unrun += int64(n)
+	return n, err
+}
+
+func (l *loader) load() error {
 	if err := l.run("PRAGMA foreign_keys=OFF"); err != nil {
 		return err
 	}
-	for next, err := range sqlscript.Read(dump) {
+	for next, err := range sqlscript.Read(bufio.NewReaderSize(l, dumpPiece)) {
 		if err != nil {
 			return err
 		}
+		l.unrun = 0
 		for _, s := range l.rewriter.Rewrite(next) {
 			if err := l.statement(s); err != nil {
 				return fmt.Errorf("line %d: %w", s.Line, err)
@@ -161,8 +171,7 @@ func (l *loader) statement(s sqlscript.Statement) error {
 		l.began, l.undone = true, kind == sqltext.Rollback
 	}
 	l.Allow(maxLoadedStatement)
-	const copies = 4 // that reading a statement makes of it
-	if err := cmp.Or(l.Grow(copies*int64(len(s.Text))), l.Tick(), l.gather(kind == sqltext.Insert)); err != nil {
+	if err := cmp.Or(l.Tick(), l.gather(kind == sqltext.Insert)); err != nil {
 		return err
 	}
 	return l.Execute(&step, new(sqlite.Table))

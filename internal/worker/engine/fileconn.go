@@ -23,7 +23,8 @@ type FileConn struct {
 	conn   *sqlite.Conn
 	task   admit.Task
 	memory *admit.Claim
-	stuck  int // calls of Stuck since the last Tick
+	beside int64 // see Hold
+	stuck  int   // calls of Stuck since the last Tick
 
 	allowed, allowedAt time.Duration // see Allow
 }
@@ -89,9 +90,15 @@ func (c *FileConn) Allow(d time.Duration) { c.allowed, c.allowedAt = d, c.engine
 // Stall gives up the core, before a wait.
 func (c *FileConn) Stall() { c.task.Stall() }
 
+// Hold claims so many bytes that its user is about to have beside the connection, in place of those that it had.
+func (c *FileConn) Hold(bytes int64) error {
+	c.beside = bytes
+	return c.Grow(0)
+}
+
 // Grow claims what the connection has, and so many bytes more.
 func (c *FileConn) Grow(bytes int64) error {
-	if c.conn != nil {
+	if bytes += c.beside; c.conn != nil {
 		bytes += c.conn.Memory()
 	}
 	if bytes <= max(freeMemory, c.memory.Bytes()) {
