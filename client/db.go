@@ -139,6 +139,9 @@ func (db *DB) deliver(ctx context.Context, kind delivery.Kind, body []byte) (del
 	if strings.Trim(key, " ") != key || strings.ContainsFunc(key, unicode.IsControl) {
 		return delivery.Reply{}, fmt.Errorf("%w: %q", errBadKey, key) // it wouldn't arrive the same by every way
 	}
+	if err := api.CheckUnambiguous(db.tenant); err != nil {
+		return delivery.Reply{}, err
+	}
 	return db.client.sender.Send(ctx, &delivery.Request{
 		Kind: kind, Method: http.MethodPost, Tenant: db.tenant, Token: db.token, Key: key, User: user, Tag: tagOf(ctx),
 		Patience: patienceOf(ctx, db.token), Body: body, SQL: hrana.ReadHeader(body),

@@ -13,6 +13,7 @@ import (
 	"github.com/tursodatabase/libsql-client-go/libsql"
 
 	"paddock/api"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/deploy/devcluster"
 	"paddock/internal/deploy/devcluster/devtest"
 )
@@ -90,6 +91,14 @@ func TestReadOnlyNames(t *testing.T) {
 				s.sendTo(front, s.AdminToken, "POST /db/acme@1/v2/pipeline", statements(nil, sum), api.HeaderKey, key).refused(api.BadRequest).has("acme@txid-1")
 			}
 			s.sendTo(front, s.AdminToken, "POST /db/acme@01/v2/pipeline", statements(nil, "SELECT 7")).gives("7")
+
+			// Release 0.6.0's clients send these.
+			stamp := fmt.Sprint(time.Now().UnixMilli())
+			s.sendTo(front, s.AdminToken, "POST /db/acme@1/v2/pipeline", statements(nil, "SELECT 7"), api.HeaderKey, "resend", api.HeaderStamp, stamp).gives("7")
+		}
+		s.send(s.AdminToken, "POST /db/acme@1/v2/pipeline", sqlcall.NoStatements).is(http.StatusOK)
+		if _, err := s.clientOf(s.url()).Tenant("acme@1").Query(s.t.Context(), sum); api.CodeOf(err) != api.BadRequest {
+			s.t.Errorf("the Go client gave %v", err)
 		}
 		s.terminal().Fails("no moment", "shell acme@01", sum)
 	})

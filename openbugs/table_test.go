@@ -61,6 +61,7 @@ var open = []bug{
 
 // untested are the open bugs that have no case, with the reason.
 var untested = map[string]string{
+	"curl-follows-redirect-to-another-path":     "it depends on the release of curl that the machine has",
 	"idle-connections-close-at-the-limit":       "it needs a send in the instant of the close; the tests of internal/base/httpconn show the close",
 	"paused-standby-holds-writes-for-a-second":  "it needs a proxy in a standby's zone, and tells a second from a third of one, which busy cores blur",
 	"starved-fleet-refuses-after-losing-a-zone": "it was seen only on a dozen starved machines",

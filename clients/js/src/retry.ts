@@ -198,6 +198,7 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
     const [sqlPath, name] = hranaPath.exec(url.pathname) ?? [];
     if (request.method !== "POST" || !sqlPath) return send(request);
     if (url.search) return refusal(400, "BAD_REQUEST", "a URL for SQL takes no parameters. To query the past, name the moment in the path, as in /db/acme@txid-1041/");
+    if (/(@|%40)[1-9]\d*$/.test(name ?? "")) return refusal(400, "BAD_REQUEST", "a number alone may mean a txid or a lease: write acme@txid-7 to read the past, or acme@07 to name the lease");
     const given = new Uint8Array(await request.arrayBuffer());
     const body = options.concurrentWhenContended ? declareRetries(given) : given;
     const byNameOnly = name && !/@|%40/.test(name) && adminToken.test(request.headers.get("Authorization") ?? "");

@@ -239,6 +239,7 @@ test("declares its key, refuses a URL's parameters, and asks the past for no lea
   });
   const init = { method: "POST", body: "{}", headers: { Authorization: "Bearer paddock-admin-0-x" } };
   assert.equal((await send("http://a/db/acme/v2/pipeline?at_txid=2", init)).status, 400);
+  assert.equal((await send("http://a/db/acme@2/v2/pipeline", init)).status, 400);
   assert.equal((await send("http://a/db/acme%402026-12/v2/pipeline", init)).status, 200);
   assert.deepEqual(
     sends.filter(({ method }) => method === "POST").map(({ url, headers }) => [url, headers.get("content-type")]),

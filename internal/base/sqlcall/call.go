@@ -172,3 +172,6 @@ func (c *Call) AsksAutocommit() bool {
 	condition := last.Steps[len(last.Steps)-1].Condition
 	return len(condition) == 1 && condition[0].Kind == IfAutocommit
 }
+
+// NoStatements is the body of a pipeline that reaches the writer and does nothing there.
+const NoStatements = `{"requests":[{"type":"close"}]}`

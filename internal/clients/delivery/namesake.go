@@ -10,8 +10,7 @@ import (
 	"paddock/internal/base/sqlcall"
 )
 
-// noStatements is a pipeline that reaches the writer and does nothing there.
-var noStatements = []byte(`{"requests":[{"type":"close"}]}`)
+var noStatements = []byte(sqlcall.NoStatements)
 
 // mayReachNamesake says whether r could be applied, and then be sent again to a later tenant of the
 // same name, which has no receipt for it. A tenant's own token rules that out, and so does a lease

@@ -24,6 +24,7 @@ type clientCall struct {
 	proxy      *Proxy
 	from       httpconn.Peer
 	sentBefore bool // the client has given it a key
+	byPaddock  bool // and a stamp or a clock, as Paddock's own clients do
 	rest       tail
 	to         mux.Answerer
 }
@@ -31,7 +32,7 @@ type clientCall struct {
 func (p *Proxy) prepare(e *clientCall, in mux.Request[[]byte]) {
 	e.proxy, e.Kind, e.Method, e.Patience, e.Tag = p, delivery.Pipeline, http.MethodPost, cmp.Or(in.Patience, patience.OfToken(in.Token)), in.Tag.Named()
 	e.Token, e.Key, e.Stamp, e.sentBefore = string(in.Token), string(in.Key), string(in.Stamp), len(in.Key) > 0
-	e.User = string(in.User)
+	e.User, e.byPaddock = string(in.User), e.sentBefore && (len(in.Stamp) > 0 || in.Clock.Known())
 	if e.Tenant = string(in.Tenant); in.Cursor {
 		e.Kind = delivery.Cursor
 	}
@@ -44,6 +45,9 @@ func (e *clientCall) check(from httpconn.Peer) error {
 	// A client with no key may have closed only its own half, as netcat does.
 	if e.from = from; e.sentBefore && from.HungUp() {
 		return api.Errorf(api.Unavailable, "the client has closed its connection, so this send wasn't passed on")
+	}
+	if err := api.CheckUnambiguous(e.Tenant); err != nil && !e.byPaddock { // a worker would take it for the proxy's own
+		return err
 	}
 	if err := e.proxy.answers.check(e.rest.tenant); err != nil && !e.SQL.InTransaction() {
 		return err

@@ -17,6 +17,7 @@ import (
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/httpconn"
 	"paddock/internal/base/mux"
+	"paddock/internal/base/readlease"
 	"paddock/internal/base/trace"
 	"paddock/internal/clients/delivery"
 )
@@ -34,7 +35,7 @@ func (p *Proxy) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, tag tra
 	e, h := new(clientCall), &x.Request.Header
 	p.prepare(e, mux.Request[[]byte]{
 		Tenant: target.Tenant, Token: token, Key: h.Peek(api.HeaderKey), Stamp: h.Peek(api.HeaderStamp), Cursor: target.Endpoint == httpconn.Cursor, Tag: tag,
-		User: h.Peek(api.HeaderUser),
+		User: h.Peek(api.HeaderUser), Clock: readlease.Parse(h.Peek(api.HeaderClock)),
 	})
 
 	body.Reattach(target)

@@ -9,6 +9,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/base/level"
 	"paddock/internal/base/receipt"
+	"paddock/internal/base/sqlcall"
 	"paddock/internal/cluster/token"
 	"paddock/internal/worker/front/admin"
 	"paddock/internal/worker/front/audit"
@@ -17,7 +18,10 @@ import (
 // authorize takes the token's check, and goes on to the tenant and the key. It needs no body.
 func (r *request) authorize(c *Call, claims token.Claims, err error) error {
 	r.caller = audit.Caller{Claims: claims, From: c.Addr, Request: r.Tag.ID}
-	name, meant, moment, badName := splitName(c.Tenant, len(c.Key) > 0 && !level.Has(level.Fifth))
+	name, meant, moment, badName := splitName(c.Tenant)
+	if meant != 0 && !c.meansLease() {
+		badName = api.CheckUnambiguous(string(c.Tenant))
+	}
 	if err == nil {
 		r.Tenant, r.Grant, r.Meant = claims.Tenant, claims.Grant, meant
 		err = cmp.Or(badName, r.chooseTenant(name))
@@ -72,9 +76,14 @@ func (r *request) chooseMoment(at api.Point) error {
 	return nil
 }
 
+// meansLease says whether "acme@7" names a lease, as in the resends of 0.6.0's proxy and clients, and in their probes, which run nothing.
+// Later ones refuse that name themselves. Until the upgrade is finished, any resend may have it.
+func (c *Call) meansLease() bool {
+	return len(c.Key) > 0 && (len(c.Stamp) > 0 || c.Clock.Known() || !level.Has(level.Fifth)) || string(c.Body) == sqlcall.NoStatements
+}
+
 // splitName splits "acme@07" into a tenant's name and a lease, and "acme@2026-12" into a name and a moment.
-// Commands read "acme@7" as a txid, so that is refused, unless the request may be a resend by a client of 0.6.0.
-func splitName(tenant []byte, earlierResend bool) (name []byte, _ lease.Number, at api.Point, err error) {
+func splitName(tenant []byte) (name []byte, _ lease.Number, at api.Point, err error) {
 	name, rest, found := bytes.Cut(tenant, []byte(api.LeaseSeparator))
 	if !found {
 		return name, 0, at, nil
@@ -87,10 +96,6 @@ func splitName(tenant []byte, earlierResend bool) (name []byte, _ lease.Number, 
 	if err != nil || number == 0 {
 		return nil, 0, at, api.Errorf(api.BadRequest, "in the tenant %.200q, what follows %s must be a lease like 07, a tag, a time, or a txid like %s1041",
 			tenant, api.LeaseSeparator, api.TXIDPrefix)
-	}
-	if rest[0] != '0' && !earlierResend {
-		return name, 0, at, api.Errorf(api.BadRequest, "%.200s may mean a txid or a lease: write %.200s to read the past, or %.200s to name the lease. "+
-			"If it comes from Paddock's proxy or from one of its clients, update that", tenant, api.Point{AtTXID: &number}.Name(string(name)), api.LeaseName(string(name), number))
 	}
 	return name, lease.Number(number), at, nil
 }
