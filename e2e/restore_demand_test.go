@@ -40,6 +40,8 @@ func TestATenantThatIsNotCopiedYetIsAbsentToNobody(t *testing.T) {
 	s.admin("POST /v1/tenants/source/fork", `{"name": "forked"}`).refused(api.AlreadyExists)
 	s.admin("POST /v1/tenants/source/fork", `{"name": "twin"}`).is(http.StatusCreated)
 	s.restoreTerminal().Prints("", "query --prefix fixed --any-schema --write --key k", "UPDATE t SET v = 9")
+	s.sql(s.token("written", ""), "UPDATE t SET v = 8").refused(api.Conflict)
+	s.restoreTerminal().Prints("", "migrate confirm")
 	s.sql(s.token("written", ""), "UPDATE t SET v = 8").gives("")
 	s.admin("DELETE /v1/tenants/deleted", "").is(http.StatusNoContent)
 	s.restoreTerminal().Prints("", "backup run", next)

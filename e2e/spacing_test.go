@@ -32,7 +32,7 @@ var (
 	jsonToken = regexp.MustCompile(`"[^"]*"|\w+|.`)
 	batonIn   = regexp.MustCompile(`"baton":("[^"]*"|null)`)
 	// These differ between two tenants. A baton's leading signs, which give its state, don't.
-	tenantsOwn = regexp.MustCompile(`("baton":"\W*?)[\w-][^"]*|("(?:base_url|holders)":")[^"]*`)
+	tenantsOwn = regexp.MustCompile(`("baton":"\W*?)[\w-][^"]*|("(?:base_url|holders?)":")[^"]*`)
 )
 
 func TestSpacesInTheJSONChangeNothing(t *testing.T) {

@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
+	"net/http"
 	"testing"
 
 	"paddock/api"
@@ -62,4 +64,21 @@ func TestADeletedTenantsTagRunsNoRequestAgain(t *testing.T) {
 	cli.Fails("would apply twice", "backup restore", reduced, "bolt@audit")
 	cli.Fails("would apply twice", "tenant undelete bolt@audit")
 	cli.Prints("Created", "tenant undelete bolt@audit --as copy")
+}
+
+func TestAResentCommitGetsItsAnswerAfterAnUndelete(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	s.create("acme", "")
+	baton := bodyOf[siteResults](s.sqlAt(s.AdminToken, "acme", "BEGIN IMMEDIATE", "CREATE TABLE t(n)").is(http.StatusOK)).Baton
+	commit := func(key string) siteReply {
+		return s.send(s.AdminToken, "POST /db/acme/v2/pipeline", statements(baton, "COMMIT"), api.HeaderKey, key)
+	}
+	first := commit("invoice").gives("")
+	s.terminal().Prints("", "tenant delete acme --yes")
+	s.terminal().Prints("", "tenant undelete acme")
+	if again := commit("invoice"); !bytes.Equal(again.body, first.body) {
+		t.Errorf("the resend got %s, and the first send %s", again.body, first.body)
+	}
+	commit("other").refused(api.BadRequest)
 }

@@ -12,14 +12,14 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [transactions](#transactions) | 20 | 33 | 0 | 9 | 24 | 1 | 1 |
 | [migrations](#migrations) | 84 | 23 | 0 | 19 | 11 | 8 | 1 |
 | [imports](#imports) | 9 | 20 | 0 | 1 | 8 | 1 | 0 |
-| [tenants](#tenants) | 19 | 28 | 16 | 1 | 9 | 7 | 1 |
+| [tenants](#tenants) | 19 | 29 | 16 | 1 | 10 | 7 | 1 |
 | [backups](#backups) | 65 | 38 | 10 | 24 | 14 | 10 | 0 |
 | [replication](#replication) | 17 | 3 | 1 | 21 | 3 | 7 | 3 |
 | [storage](#storage) | 28 | 7 | 11 | 45 | 6 | 12 | 3 |
 | [cluster](#cluster) | 6 | 4 | 0 | 33 | 1 | 4 | 2 |
 | [access](#access) | 2 | 6 | 50 | 7 | 11 | 7 | 1 |
-| [overload](#overload) | 0 | 0 | 0 | 40 | 11 | 7 | 2 |
-| [clients](#clients) | 54 | 64 | 3 | 38 | 38 | 16 | 24 |
+| [overload](#overload) | 0 | 0 | 0 | 43 | 11 | 7 | 2 |
+| [clients](#clients) | 54 | 64 | 3 | 39 | 39 | 16 | 25 |
 | [operations](#operations) | 8 | 29 | 2 | 16 | 3 | 17 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 11 | 0 |
 
@@ -494,6 +494,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A caller's proof of presence overwrote a byte of an earlier pipelined answer](prelude-corrupts-pipelined-answer.md) |
 | wrong | [After an undelete, a resent request applied again](resend-after-undelete-applies-twice.md) |
 | wrong | [A resent request applied again once a deleted tenant had come back at a tag](resend-at-deleted-tenants-tag-applies-twice.md) |
+| wrong | [After an undelete, a resent `COMMIT` that had been applied was told to start again](resent-commit-refused-after-undelete.md) |
 | wrong | [A restore that had applied could be answered `OUT_OF_RANGE`](resent-restore-is-refused.md) |
 | wrong | [The log of a rehearsal makes `tenant restore` skip the real tenants](restore-log-passes-for-another-cluster.md) |
 | wrong | [After a restore, a tenant whose schema cookie had wrapped kept its later schema](restore-wraps-schema-cookie.md) |
@@ -531,6 +532,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A restore that differs in more pages than its writer has room for never succeeds](large-restore-never-succeeds.md) |
 | refusal | [With slow storage, several undeletes of one name undo each other, and all fail](rival-undeletes-undo-each-other.md) |
 | refusal | [A fork that outlasted its source's idle time got 504](slow-fork-of-idle-tenant-gets-504.md) |
+| refusal | [A tenant with many idempotency keys couldn't be brought back under its name](undelete-never-ends-with-many-keys.md) |
 | refusal | [One new tenant that hasn't sent SQL yet fails every query of a closed month](unused-tenant-fails-query-at-tag.md) |
 | minor | [A creation that died hid the name's deleted tenant from the listing for six hours](dead-creation-hides-deleted-tenant.md) |
 | minor | [A fork and a move hang on a writer that has just gone deaf](deaf-writer-holds-fork-and-move.md) |
@@ -1022,11 +1024,13 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Severity | Bug |
 |---|---|
+| outage | [Refusing long orders to restore took a worker of 512 MB to 2.5 GB](audit-of-refused-restore-passes-memory.md) |
 | outage | [With no fault, the balancer's own moves make reports fail](balancer-fails-reports.md) |
 | outage | [One tenant's flood could take all of an overloaded worker, by claiming the write turn](claimed-turn-starves-other-tenants.md) |
 | outage | [Cursors that come to a large row take their writer far past `--memory`](cursors-pass-memory.md) |
 | outage | [A tenant's cursors wait for each other for two minutes, and its reads are refused](cursors-wait-for-each-other.md) |
 | outage | [A request of many describes has no time limit, and can't be cancelled](describes-ignore-time-limit.md) |
+| outage | [Twelve imports at once took a worker of 512 MB to 1.5 GB](dumps-at-once-pass-memory.md) |
 | outage | [A short SELECT of text with control characters takes a worker past `--memory`, and can fail over its neighbours](escaped-text-passes-memory.md) |
 | outage | [One feed of one long text took a worker of 512 MB to 1.2 GB](feed-of-escaped-text-passes-memory.md) |
 | outage | [One tenant's feeds take a worker to four times its memory](feeds-of-nested-views-pass-memory.md) |
@@ -1060,6 +1064,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [Seven calls of 4 MB, with no valid token, took a worker of 512 MB to 1.2 GB](small-calls-take-three-times-memory.md) |
 | outage | [One tenant's sort fills its worker's disk, and the worker exits](sort-fills-disk-worker-exits.md) |
 | outage | [A spared cursor that is read slowly keeps long reports from ending](spared-cursor-starves-reports.md) |
+| outage | [Open tenants' own schemas took a worker of 512 MB past 1 GB](tenants-own-schemas-pass-memory.md) |
 | outage | [Sixteen cursors that nobody reads refuse all of a tenant's reads](unread-cursors-hold-all-reads.md) |
 | outage | [Statements on a view filled the worker's memory with other statements' names](view-statements-hold-every-name.md) |
 | refusal | [Requests fail or run late at the edges of their 9 s](edges-of-the-time-bound.md) |
@@ -1214,6 +1219,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [One of Eloquent's migrations fails if it turns foreign keys off and empties a table](eloquent-migration-cannot-turn-keys-off.md) |
 | outage | [`useTenant` fails for good once a connection has ended inside a transaction](eloquent-use-tenant-fails-for-good.md) |
 | outage | [Change feeds took the connections of other calls, and kept a proxy from stopping](feeds-take-the-connections.md) |
+| outage | [`upgrade finish` stopped all SQL that 0.6.0's proxy and clients sent with the admin token](finish-breaks-earlier-clients.md) |
 | outage | [retryingFetch never resent a large request that a gateway had swallowed](js-swallowed-request-is-never-resent.md) |
 | outage | [On Node 20, `sendTimeoutMs` never fired once garbage had been collected](js-timeout-never-fires.md) |
 | outage | [After one refused call, Knex failed every call](knex-fails-for-good-after-one-refusal.md) |
@@ -1246,6 +1252,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A proxy that wakes from a pause opens transactions for clients that have left](woken-proxy-opens-transactions.md) |
 | refusal | [A client whose clock was decades ahead gets 400 for good once that is set right](clock-set-right-sends-negative-stamps.md) |
 | refusal | [The manual's `retrying` misses conflicts with `@tursodatabase/serverless`](conflict-message-lacks-its-code.md) |
+| refusal, **open** | [An old curl follows a stopping server's redirect to another path](curl-follows-redirect-to-another-path.md) |
 | refusal | [A caching gateway or a slow link got administrative calls refused for their deadlines](deadlines-refuse-timely-calls.md) |
 | refusal | [Deno could begin no transaction with `@tursodatabase/serverless`](deno-is-taken-for-a-gateway.md) |
 | refusal | [A stopping server closes a WebSocket before a slow caller's next call](drain-closes-before-next-call.md) |

@@ -26,6 +26,20 @@ type legacyHead struct {
 	Horizons [2]int64 // in the order of [Book.partitions]
 }
 
+// LegacySize returns about how many bytes [Book.Bequeath] writes at most.
+func (b *Book) LegacySize() (size int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, s := range b.partitions() {
+		for _, v := range s.volumes {
+			for _, g := range v.segments {
+				size += int64(g.raw)
+			}
+		}
+	}
+	return size
+}
+
 // Bequeath writes the legacy of the saved receipts, up to a txid.
 func (b *Book) Bequeath(ctx context.Context, to io.Writer, upTo lease.TXID, now Time) error {
 	b.mu.Lock()

@@ -35,8 +35,9 @@ func (s *Storage) eraseAnyDeleted(ctx context.Context, prefix string) error {
 }
 
 // showsNoVersions says whether a listing of versions is refused, as it may be for a bucket that has never had any.
+// A server that doesn't know the call may take it for the read of an object.
 func showsNoVersions(err error) bool {
-	return code(err) == "AccessDenied" || code(err) == "NotImplemented"
+	return slices.Contains([]string{"AccessDenied", "NotImplemented", "NoSuchKey"}, code(err))
 }
 
 // eraseVersions goes through the lists in turn, unless it is given the error of their listing.

@@ -71,17 +71,17 @@ func (p *pipeline) serve(dst []byte) (reply, error) {
 	}
 	p.checkout.heedDisowning()
 	b, err := p.checkout.read(p.body.Baton)
+	if err == nil && len(p.body.Baton) > 0 && b.Tenant != p.db.id {
+		err = fmt.Errorf("%w: %w", ErrBadRequest, baton.ErrForeign)
+	}
 	if errors.Is(err, baton.ErrForeign) {
-		// It may be the baton of the cluster whose backup this one was restored from, and the request may have committed there.
+		// It may be of the cluster or of the tenant that this one was brought back from, and the request may have committed there.
 		if first, found, err := p.recall(dst); found || err != nil {
 			return first, err
 		}
 	}
 	if err != nil {
 		return reply{}, err
-	}
-	if len(p.body.Baton) > 0 && b.Tenant != p.db.id {
-		return reply{}, fmt.Errorf("%w: %w", ErrBadRequest, baton.ErrForeign)
 	}
 	last, err := p.prepare(&b)
 	if last == nil && err == nil {

@@ -286,6 +286,16 @@ func (s *State) receiptsExpireAt() int64 {
 	return 0
 }
 
+// LegacySize returns about how many bytes [Legacy] gives at most.
+func LegacySize(ctx context.Context, cache *pages.Cache, name string, head lease.Head) (int64, error) {
+	s, err := Open(ctx, cache, Source{Name: name, Head: head}, head.TXID)
+	if err != nil {
+		return 0, err
+	}
+	defer s.DB.Close()
+	return s.Book.LegacySize(), nil
+}
+
 // Legacy returns the keys that clients have used up to a txid, by a head's checkpoint, as [receipt.Inherit] reads them.
 // The caller closes it.
 func Legacy(ctx context.Context, cache *pages.Cache, name string, head lease.Head, upTo lease.TXID) io.ReadCloser {

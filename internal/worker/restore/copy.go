@@ -40,8 +40,17 @@ type copier struct {
 	writes    *pace.Gate
 	memory    *semaphore.Weighted
 	templates sync.Map // for each that was copied, or is damaged, a func() error
-	lacking   sync.Map // for the id of each tenant of a batch that isn't through, the []storage.File that are yet to be stored
+	lacking   sync.Map // for the identity of each tenant of a batch that isn't through, the []storage.File that are yet to be stored
 }
+
+// An identity tells a name's live tenant from each of its deleted ones.
+type identity struct {
+	name    string
+	tenant  lease.TenantID
+	deleted bool
+}
+
+func (f Found) identity() identity { return identity{f.Name, f.Head.Tenant, f.Deletion != nil} }
 
 func (r *Restorer) newCopier(from *source) *copier {
 	return &copier{Restorer: r, from: from, writes: pace.NewGate(pace.Config{Limits: writeLimits}), memory: semaphore.NewWeighted(bytesAtOnce)}
@@ -87,11 +96,11 @@ func (c *copier) restoreOne(ctx context.Context, f Found) (result outcome, err e
 			return 0, fmt.Errorf("it needs %s, and goes with that: %w", template.Name, err)
 		}
 	}
-	lacking := slices.Clone(f.Files)
-	if left, ok := c.lacking.LoadAndDelete(f.Head.Tenant); ok { // or a place that often fails would never let a large tenant through
+	lacking, id := slices.Clone(f.Files), f.identity()
+	if left, ok := c.lacking.LoadAndDelete(id); ok { // or a place that often fails would never let a large tenant through
 		lacking = left.([]storage.File)
 	}
-	defer func() { c.lacking.Store(f.Head.Tenant, lacking) }()
+	defer func() { c.lacking.Store(id, lacking) }()
 	for failures := range nameTries.Tries(ctx) {
 		if result, err = c.try(ctx, f, &lacking); err == nil || errors.Is(err, ErrDamaged) || failures == 5 {
 			break

@@ -165,7 +165,10 @@ func (w *round) batch(ctx context.Context, share int, before progress) (progress
 		return before, err
 	}
 	for _, f := range tenants {
-		w.copier.lacking.Delete(f.Head.Tenant)
+		w.copier.lacking.Delete(f.identity())
+		for _, kept := range f.Kept {
+			w.copier.lacking.Delete(kept.identity())
+		}
 	}
 	add(&p.RestoreTally, tally)
 	return p, nil

@@ -105,7 +105,11 @@ func (t *Tenants) Undelete(ctx context.Context, name string, order api.Undelete)
 		return api.Tenant{}, api.Errorf(api.TenantNotFound, "no such deleted tenant %q is kept: `paddock tenant deleted` shows those that are", name)
 	}
 	old := kept[len(kept)-1]
-	ctx, cancel := context.WithDeadline(ctx, began.Add(undeleteTime(old, order.Point)))
+	var keyBytes int64
+	if as == name && !old.OnlyTags { // a failure will recur, and be explained, when the tenant is opened
+		keyBytes, _ = read(ctx, func(ctx context.Context) (int64, error) { return replay.LegacySize(ctx, t.Pages, old.Name, old.Head) })
+	}
+	ctx, cancel := context.WithDeadline(ctx, began.Add(undeleteTime(old, order.Point)+provision.Allowance(keyBytes)))
 	defer cancel()
 	target, err := t.state(ctx, as)
 	if err != nil {
@@ -115,7 +119,7 @@ func (t *Tenants) Undelete(ctx context.Context, name string, order api.Undelete)
 	if as == name && order.ID == "" {
 		since = old.Head.Born // if a later tenant has been deleted since the listing, this one is no longer the latest
 	}
-	head, err := t.revive(ctx, old, as, since, order.Point)
+	head, err := t.revive(ctx, old, as, since, order.Point, keyBytes)
 	if outside, ok := errors.AsType[*history.RangeError](err); ok {
 		return api.Tenant{}, api.Errorf(api.OutOfRange, "%v", outside)
 	}
@@ -158,7 +162,7 @@ func undeleteTime(old deleted.Tenant, at api.Point) time.Duration {
 	return wait
 }
 
-func (t *Tenants) revive(ctx context.Context, old deleted.Tenant, as string, since lease.Number, at api.Point) (lease.Head, error) {
+func (t *Tenants) revive(ctx context.Context, old deleted.Tenant, as string, since lease.Number, at api.Point, keyBytes int64) (lease.Head, error) {
 	point, err := history.PointOf(at, old.Head.TXID)
 	if err != nil {
 		return lease.Head{}, err
@@ -183,9 +187,9 @@ func (t *Tenants) revive(ctx context.Context, old deleted.Tenant, as string, sin
 	if err != nil {
 		return lease.Head{}, err
 	}
-	var legacy provision.Legacy
+	legacy := provision.Legacy{Size: keyBytes}
 	if place.TXID = content.TXID(); as == old.Name {
-		if legacy, err = source.Legacy(place); err != nil {
+		if legacy.Open, err = source.Legacy(place); err != nil {
 			return lease.Head{}, err
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/base/level"
 	"paddock/internal/base/receipt"
-	"paddock/internal/base/sqlcall"
 	"paddock/internal/cluster/token"
 	"paddock/internal/worker/front/admin"
 	"paddock/internal/worker/front/audit"
@@ -20,7 +19,7 @@ func (r *request) authorize(c *Call, claims token.Claims, err error) error {
 	r.caller = audit.Caller{Claims: claims, From: c.Addr, Request: r.Tag.ID}
 	name, meant, moment, badName := splitName(c.Tenant)
 	if meant != 0 && !c.meansLease() {
-		badName = api.CheckUnambiguous(string(c.Tenant))
+		r.ambiguous = api.CheckUnambiguous(string(c.Tenant))
 	}
 	if err == nil {
 		r.Tenant, r.Grant, r.Meant = claims.Tenant, claims.Grant, meant
@@ -76,10 +75,10 @@ func (r *request) chooseMoment(at api.Point) error {
 	return nil
 }
 
-// meansLease says whether "acme@7" names a lease, as in the resends of 0.6.0's proxy and clients, and in their probes, which run nothing.
+// meansLease says whether "acme@7" names a lease, as in the resends of 0.6.0's proxy and clients.
 // Later ones refuse that name themselves. Until the upgrade is finished, any resend may have it.
 func (c *Call) meansLease() bool {
-	return len(c.Key) > 0 && (len(c.Stamp) > 0 || c.Clock.Known() || !level.Has(level.Fifth)) || string(c.Body) == sqlcall.NoStatements
+	return len(c.Key) > 0 && (len(c.Stamp) > 0 || c.Clock.Known() || !level.Has(level.Fifth))
 }
 
 // splitName splits "acme@07" into a tenant's name and a lease, and "acme@2026-12" into a name and a moment.

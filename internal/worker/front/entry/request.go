@@ -52,6 +52,7 @@ type progress struct {
 	resendable bool // the client gave it a key
 	refused    bool
 	noStream   error
+	ambiguous  error // why its name is refused, if it runs anything
 	begun      audit.Call
 	statements string // for the audit log
 }
@@ -101,6 +102,10 @@ func (r *request) start(c *Call, claims token.Claims, err error) {
 func (r *request) dispatch(vet func(sqlcall.Header, []byte) []byte) {
 	if err := r.entry.Tokens.Recheck(r.Grant.Source); err != nil { // its body may have taken any time
 		r.refuse(err)
+		return
+	}
+	if r.ambiguous != nil && string(r.body) != sqlcall.NoStatements {
+		r.refuse(r.ambiguous)
 		return
 	}
 	if r.SQL.Purpose == sqlcall.CheckToken && r.Op != call.Cursor {

@@ -115,7 +115,7 @@ func (s *story) dieCreating() {
 	defer source.Close()
 	content := source.Snapshot()
 	defer content.Release()
-	_, err := provision.New(dying, pagestest.NewCache(s, dying), "", nil).Fork(s.Context(), name, lease.Number(1<<40), content, nil, nil, s.Context().Err)
+	_, err := provision.New(dying, pagestest.NewCache(s, dying), "", nil).Fork(s.Context(), name, lease.Number(1<<40), content, nil, provision.Legacy{}, s.Context().Err)
 	if !errors.Is(err, io.ErrClosedPipe) || len(s.files()) == 0 {
 		s.Fatal(err, s.files())
 	}

@@ -55,15 +55,18 @@ func (p *Provisioner) vacant(ctx context.Context, name string) (storage.State, e
 	return storage.State{Promised: max(state.Promised, head.Lease), Head: head}, err
 }
 
-// A Legacy reads, from the start, the idempotency keys that a tenant inherits from an earlier one of its name.
-type Legacy func(context.Context) io.ReadCloser
+// A Legacy has the idempotency keys that a tenant inherits from an earlier one of its name. The zero Legacy has none.
+type Legacy struct {
+	Size int64                               // about, in bytes
+	Open func(context.Context) io.ReadCloser // from the start
+}
 
 // A source has the bytes of a new database.
 type source struct {
 	open    func() io.Reader // from the start
 	verdict func() error     // whether they may be used; asked once they are stored
 	origin  Origin
-	legacy  Legacy // may be nil
+	legacy  Legacy
 }
 
 // create publishes a first head with the content. If from isn't nil, the content has no files yet.
@@ -83,7 +86,7 @@ func (p *Provisioner) contend(ctx context.Context, name string, seen storage.Sta
 	}
 	wait := patience
 	if from != nil {
-		wait += Allowance(content.Size)
+		wait += Allowance(content.Size + from.legacy.Size)
 	}
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
@@ -230,7 +233,7 @@ func (p *Provisioner) replaceTombstone(ctx context.Context, name string, tombsto
 	}
 	uploads := err == nil && from != nil
 	if uploads {
-		if err = p.upload(ctx, name, n, &fresh, shown.reader(from.open()), from.legacy); err == nil {
+		if err = p.upload(ctx, name, n, &fresh, from, shown.reader); err == nil {
 			err = from.verdict()
 		}
 	}
@@ -255,19 +258,19 @@ func (p *Provisioner) abandon(ctx context.Context, name string, tombstone lease.
 }
 
 // upload stores the database's bytes, and gives the head their manifest.
-func (p *Provisioner) upload(ctx context.Context, name string, n lease.Number, fresh *lease.Head, from io.Reader, legacy Legacy) error {
+func (p *Provisioner) upload(ctx context.Context, name string, n lease.Number, fresh *lease.Head, src *source, shown func(io.Reader) io.Reader) error {
 	files, keyed, err := p.cache.UnlockedFiles(ctx, name, *fresh)
 	if err != nil {
 		return err
 	}
-	from = bufio.NewReaderSize(from, int(min(fresh.Size, 256<<10)))
+	from := bufio.NewReaderSize(shown(src.open()), int(min(fresh.Size, 256<<10)))
 	builder := files.NewBuilder(ctx, func() lease.Number { return n })
 	defer builder.Close()
 	sections := map[string][]pagefile.Block{}
-	if legacy != nil {
-		keys := legacy(ctx)
+	if src.legacy.Open != nil {
+		keys := src.legacy.Open(ctx)
 		defer keys.Close()
-		expiry, err := receipt.Inherit(bufio.NewReader(keys), func(name string, section []byte) { sections[name] = builder.Add(section) })
+		expiry, err := receipt.Inherit(bufio.NewReader(shown(keys)), func(name string, section []byte) { sections[name] = builder.Add(section) })
 		if err != nil {
 			return fmt.Errorf("the earlier tenant's idempotency keys, which a copy under another name wouldn't need: %w", err)
 		}

@@ -131,7 +131,7 @@ func (p *Provisioner) FromFileIf(ctx context.Context, name string, body io.Reade
 			return lease.Head{}, err
 		}
 		defer keys.Close()
-		legacy = func(context.Context) io.ReadCloser { return io.NopCloser(io.NewSectionReader(keys, 0, size)) }
+		legacy = Legacy{size, func(context.Context) io.ReadCloser { return io.NopCloser(io.NewSectionReader(keys, 0, size)) }}
 	}
 	file, err := p.receive(ctx, name, body, how)
 	if err != nil {

@@ -2,6 +2,7 @@ package provision_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -18,6 +19,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/receipt"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
@@ -133,7 +135,7 @@ func TestTenantsShareATemplateAndThenPart(t *testing.T) {
 func TestAForkOutlivesItsSource(t *testing.T) {
 	s, ctx, file := newSite(t), t.Context(), database(2, 40001)
 	s.must(s.FromFile(ctx, "a", bytes.NewReader(file), api.Import{MaxBytes: 1 << 30}, nil))
-	s.must(s.Fork(ctx, "b", 0, pagestest.Open(t, s.cache, s, "a").Snapshot(), nil, nil, ctx.Err))
+	s.must(s.Fork(ctx, "b", 0, pagestest.Open(t, s.cache, s, "a").Snapshot(), nil, provision.Legacy{}, ctx.Err))
 	s.deleteA()
 	if tombstones, records := s.tidy(), s.tidy(); tombstones != 1 || records != 1 || s.tidy() != 0 {
 		t.Errorf("the janitor tidied %d tombstones and %d records, or came back for more", tombstones, records)
@@ -437,4 +439,20 @@ func TestANameIsUsedAgainWhileFilesCannotBeListedAndTheJanitorComesLater(t *test
 	if due, err := s.Due(ctx, 1, 10); err != nil || len(due) != 1 {
 		t.Errorf("the janitor is called to %v: %v", due, err)
 	}
+}
+
+func TestACreationHasTimeForItsLegacy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, ctx := newSite(t), t.Context()
+		s.must(s.Empty(ctx, "a", nil))
+		slow := provision.Legacy{Size: 100 << 20, Open: func(ctx context.Context) io.ReadCloser {
+			r, w := io.Pipe()
+			go func() {
+				ctxtime.Sleep(ctx, time.Minute)
+				w.CloseWithError(cmp.Or(ctx.Err(), receipt.NewBook(nil).Bequeath(ctx, w, 0, receipt.Time{})))
+			}()
+			return r
+		}}
+		s.must(s.Fork(ctx, "b", 0, pagestest.Open(t, s.cache, s, "a").Snapshot(), nil, slow, ctx.Err))
+	})
 }
