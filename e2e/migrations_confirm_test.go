@@ -42,8 +42,7 @@ func (s site) withWrongCents() {
 }
 
 // amendsCentsAgain requires that no tenant takes the wrong SQL, whatever is run before the operator confirms.
-// known says that an operator's step has shown that storage went back.
-func (s site) amendsCentsAgain(cli devtest.Terminal, known bool) {
+func (s site) amendsCentsAgain(cli devtest.Terminal) {
 	s.t.Helper()
 	tokens := []string{s.token("cold", ""), s.create("new", ""), s.create("templated", `{"template": "books"}`)}
 	refuse := func() {
@@ -56,13 +55,8 @@ func (s site) amendsCentsAgain(cli devtest.Terminal, known bool) {
 	}
 	refuse()
 	current := s.token("current", "")
-	if known {
-		s.sql(current, writeCents).refused(api.Conflict).has("paddock migrate confirm")
-		s.sql(current, readCents).gives("700")
-	} else {
-		s.sql(current, writeCents, readCents).gives("700 500")
-		cli.With("CREATE TABLE notes(x)").Fails("nothing was changed.*`paddock migrate confirm`", "migrate add - --name 2_notes --group other")
-	}
+	s.sql(current, writeCents).refused(api.Conflict).has("paddock migrate confirm")
+	s.sql(current, readCents).gives("700")
 	s.awaitStatus(true, "paddock migrate confirm")
 	cli.Prints("paddock migrate confirm", "migrate sweep --rate 1000")
 	cli.Prints("", "migrate resume 2_cents")
@@ -98,8 +92,9 @@ func TestAnOldCopyOfStorageGivesNoMigrationUntilItIsConfirmed(t *testing.T) {
 	for _, n := range s.Role(api.RoleWorker) {
 		s.must(os.Remove(filepath.Join(n.Dir, "cluster", "mark")))
 	}
-	s.must(s.Restart(t.Context())) // and nobody accepts the loss
-	s.amendsCentsAgain(cli, false)
+	s.must(s.Restart(t.Context()))                                  // and nobody accepts the loss
+	s.sql(s.token("current", ""), writeCents).refused(api.Conflict) // before anything else has had a worker check the record
+	s.amendsCentsAgain(cli)
 	s.importFile("copy", amended).is(http.StatusCreated)
 	s.sql(s.token("copy", ""), writeCents, readCents).gives("700 500")
 }
@@ -161,7 +156,7 @@ func TestAStoreThatAcceptsALossGivesNoMigrationUntilItIsConfirmed(t *testing.T) 
 	s.withWrongCents()
 	s.acceptLossAtAStore()
 	s.sql(s.token("current", ""), writeCents).refused(api.Conflict) // before anything else has had a worker ask the stores
-	s.amendsCentsAgain(s.terminal(), true)
+	s.amendsCentsAgain(s.terminal())
 }
 
 func TestARestoredClusterGivesNoMigrationUntilItIsConfirmed(t *testing.T) {
@@ -174,7 +169,7 @@ func TestARestoredClusterGivesNoMigrationUntilItIsConfirmed(t *testing.T) {
 	if said, ok := s.restoreClusterSays(place); !ok || !regexp.MustCompile("paddock migrate confirm").MatchString(said) {
 		t.Fatalf("the restore said: %s", said)
 	}
-	s.amendsCentsAgain(s.terminal(), true)
+	s.amendsCentsAgain(s.terminal())
 }
 
 func TestAMigrationThatTheBackupLacksConvertsNoNewWrite(t *testing.T) {

@@ -113,3 +113,15 @@ func TestAToolRunsNoMigrationAgainThatPaddockHasApplied(t *testing.T) {
 		}
 	}
 }
+
+func TestAToolIsStoppedInALentTransactionToo(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1, SimulatedMachines: true})
+	s.terminal().With("CREATE TABLE __drizzle_migrations(hash)").Prints("", "migrate add - --name 1_table")
+	x := s.lend("acme")
+	if x.at(x.borrower, "INSERT INTO __drizzle_migrations VALUES ('abc')") == "" {
+		t.Error("the tool has written its table")
+	}
+	x.at(x.borrower, "COMMIT")
+	s.sql(x.token, "SELECT count(*) FROM __drizzle_migrations").gives("0")
+}

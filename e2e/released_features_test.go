@@ -165,7 +165,17 @@ func (s site) restoreOnce() uint64 {
 
 func (s site) synced(token, path string) string {
 	s.decide(api.Allow, "libsql")
-	return fmt.Sprintf("%x", sha256.Sum256(s.send(token, "GET "+path, "").is(http.StatusOK).body))
+	pages := s.send(token, "GET "+path, "").is(http.StatusOK).body
+	if bodyOf[api.Upgrade](s.admin("GET /v1/upgrade", "")).Level >= 5 { // from which each header has a replica's mark, where the tenant has none
+		const markAt, mark = 48 - len("SQLite format 3\x00"), "\xff\xff\xf7\xed"
+		for _, header := range bytes.Split(pages, []byte("SQLite format 3\x00"))[1:] {
+			if string(header[markAt:][:len(mark)]) != mark {
+				s.t.Errorf("a header from %s has no replica's mark", path)
+			}
+			clear(header[markAt:][:len(mark)])
+		}
+	}
+	return fmt.Sprintf("%x", sha256.Sum256(pages))
 }
 
 // lastCursor returns the cursor with which a feed's answer ends.

@@ -13,7 +13,7 @@ import (
 )
 
 const unconfirmedNote = "No tenant takes a migration, and those that lack one refuse their applications, since " + api.WhyUnconfirmed + ". " +
-	"After a restore or an accepted loss, the other tenants of groups with migrations refuse writes until then."
+	"The other tenants of groups with migrations refuse writes until then."
 
 func (m migrator) confirm() *cobra.Command {
 	return m.command(&cobra.Command{
@@ -23,7 +23,7 @@ func (m migrator) confirm() *cobra.Command {
 
 An old copy of storage, or a backup, may lack an amendment, a rollback or a pause, and Paddock can't tell.
 So once storage may have gone back, no tenant takes a migration, and those that lack one refuse their applications.
-After a restore or an accepted loss, the other tenants of groups with migrations refuse writes too.
+The other tenants of groups with migrations refuse writes too.
 
 First run 'paddock migrate add' with each group's latest folder, and amend any migration that it says has
 other SQL. Repeat any rollback, pause, resume or rollout that 'paddock migrate status' doesn't show.

@@ -56,17 +56,7 @@ func (r *Record) NoteOldCopy() {
 	r.noteRewound()
 }
 
-// SuspectOldCopy is [Record.NoteOldCopy] when nothing shows a loss, and nothing rules one out.
-func (r *Record) SuspectOldCopy() {
-	known := r.WentBack()
-	r.NoteOldCopy()
-	r.KnownRewound = known
-}
-
-func (r *Record) noteRewound() { r.Rewound, r.KnownRewound = rand.Uint32()|1, true }
-
-// WentBack says whether the record is [Record.Unconfirmed] since an operator has restored it, or accepted a loss of storage.
-func (r *Record) WentBack() bool { return r.Unconfirmed() && r.KnownRewound }
+func (r *Record) noteRewound() { r.Rewound = rand.Uint32() | 1 }
 
 // Unconfirmed says whether the record may have gone back since the operator last said that it is current. Its migrations may
 // then lack an amendment, a rollback or a pause, and it may lack an order to keep. So no tenant takes a migration, and nothing expires.

@@ -99,8 +99,6 @@ type Record struct {
 	// the operator last said that it is current. See [Record.Unconfirmed].
 	Rewound   uint32 `json:"rewound,omitempty"`
 	Confirmed uint32 `json:"confirmed,omitempty"`
-	// KnownRewound says that this was more than a suspicion. See [Record.WentBack].
-	KnownRewound bool `json:"known_rewound,omitempty"`
 
 	later map[string]json.RawMessage // the fields of a later release, which this one passes on
 }
@@ -161,7 +159,7 @@ func (r *Record) Adopt(from Record) {
 	from.Version, from.Level, from.Removed, from.Draining = r.Version, r.Level, r.Removed, r.Draining
 	from.Backup, from.Restoring, from.Restored, from.Restore, from.Used = r.Backup, r.Restoring, r.Restored, r.Restore, r.Used
 	from.Series, from.PastEras, from.GivenUp, from.Ended = r.Series, r.PastEras, r.GivenUp, r.Ended
-	from.StoreLosses, from.Rewound, from.Confirmed, from.KnownRewound = r.StoreLosses, r.Rewound, r.Confirmed, r.KnownRewound
+	from.StoreLosses, from.Rewound, from.Confirmed = r.StoreLosses, r.Rewound, r.Confirmed
 	from.sweepAfresh()
 	from.KeyBackups = slices.Clone(from.KeyBackups)
 	for i := range from.KeyBackups { // they still have the keys, and this cluster's backups don't go there

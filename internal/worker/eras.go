@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"paddock/internal/base/timing"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
+	"paddock/internal/worker/tenant/migrate"
 )
 
 // eras tells apart the histories that a tenant has had, for embedded replicas and migrations. See [cluster.Record.Era].
@@ -54,6 +56,18 @@ func (e *eras) checkRecord(ctx context.Context) error {
 		return err
 	}
 	if err := e.noteLossOfRecord(ctx); err != nil {
+		return err
+	}
+	return e.records.CatchUp(ctx, time.Time{})
+}
+
+// checkIfAmnesiac comes before a tenant's first SQL, since an old copy of the record may lack a migration that its application counts on.
+func (e *eras) checkIfAmnesiac(ctx context.Context) error {
+	hasSteps := func(p *migrate.Plan) bool { return len(p.Steps) > 0 }
+	if !e.binding.Amnesiac() || !slices.ContainsFunc(migrate.Plans(e.records.Current()), hasSteps) {
+		return nil
+	}
+	if err := e.check.Ensure(ctx); err != nil {
 		return err
 	}
 	return e.records.CatchUp(ctx, time.Time{})

@@ -55,7 +55,10 @@ func (p hostPlans) Planned() <-chan struct{} { return p.records.Enrolled() }
 
 func (p hostPlans) Replan(ctx context.Context, since time.Time) error {
 	p.eras.beforeFirstTenant(ctx)
-	return p.records.CatchUp(ctx, since)
+	if err := p.records.CatchUp(ctx, since); err != nil {
+		return err
+	}
+	return p.eras.checkIfAmnesiac(ctx)
 }
 
 func (p hostPlans) Revive(ctx context.Context, group string) error {

@@ -8,9 +8,9 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, not fixed |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 36 | 48 | 0 | 19 | 29 | 9 | 5 |
+| [sql](#sql) | 36 | 49 | 0 | 19 | 29 | 9 | 6 |
 | [transactions](#transactions) | 20 | 33 | 0 | 9 | 24 | 1 | 1 |
-| [migrations](#migrations) | 84 | 23 | 0 | 19 | 11 | 8 | 1 |
+| [migrations](#migrations) | 88 | 23 | 0 | 19 | 11 | 8 | 5 |
 | [imports](#imports) | 9 | 20 | 0 | 1 | 8 | 1 | 0 |
 | [tenants](#tenants) | 19 | 29 | 16 | 1 | 10 | 7 | 1 |
 | [backups](#backups) | 65 | 38 | 10 | 24 | 14 | 10 | 0 |
@@ -19,7 +19,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [cluster](#cluster) | 6 | 4 | 0 | 33 | 1 | 4 | 2 |
 | [access](#access) | 2 | 6 | 50 | 7 | 11 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 43 | 11 | 7 | 2 |
-| [clients](#clients) | 54 | 64 | 3 | 39 | 39 | 16 | 25 |
+| [clients](#clients) | 55 | 64 | 3 | 39 | 39 | 16 | 26 |
 | [operations](#operations) | 8 | 29 | 2 | 16 | 3 | 17 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 11 | 0 |
 
@@ -72,6 +72,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong, **damage** | [A contentless FTS5 index keeps the digits of a float that 0.4.0 replaced](contentless-search-index-stays-wrong.md) |
 | wrong | [`PRAGMA data_version` answers 0 after a write and a `BEGIN` in one request](data-version-falls-to-zero.md) |
 | wrong | [The decimal functions computed with text that is no number](decimal-functions-misread-text.md) |
+| wrong, **open** | [`COLLATE decimal`, and what the schema computes from a stored row, read `'1,5'` as 15](decimal-order-misreads-text.md) |
 | wrong | [In a tenant with 15 digits, deleting a row with a float corrupts its FTS5 index](delete-corrupts-fts-in-imported-tenant.md) |
 | wrong | [`describe` gives a table's old columns after its own transaction has changed them](describe-gives-old-columns.md) |
 | wrong, **damage** | [A file that 0.4.0 imported may keep 0.4.0's reading of an added column](earlier-import-keeps-altered-default.md) |
@@ -273,6 +274,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A group's `--has none` ran the first migration on a dump that was loaded afterwards](baseline-speaks-for-later-dump.md) |
 | loss | [A branch's file could take its group's first migration twice](branch-file-repeats-first-migration.md) |
 | loss | [An ordinary comment switched between a migration's halves](comment-switches-migration-half.md) |
+| loss, **limit** | [A copy from between a change by hand and its `--has` takes that migration again](copy-before-has-repeats-migration.md) |
 | loss | [A migration named as newer diesel names them runs after all that are named as older diesel does](dashed-versions-run-out-of-order.md) |
 | loss | [A dbmate migration with a dash after its number ran again after an import](dbmate-dashed-name-runs-twice.md) |
 | loss | [A migration that diesel has applied runs again, if its version is no timestamp](diesel-short-version-runs-again.md) |
@@ -301,6 +303,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A migration that Flyway has applied runs again, if its file is in a subfolder named after a version](flyway-subfolder-runs-again.md) |
 | loss | [Content from before the count's history is counted by a list that SQL may have changed](forgotten-count-trusts-list.md) |
 | loss | [One file without a number makes `migrate add` run 10 before 2](glob-runs-ten-before-two.md) |
+| loss, **open** | [A file that a program has filled from a tenant may take a migration twice](handmade-copy-repeats-migration.md) |
 | loss | [`add --has` succeeded, and ran those very migrations again](has-is-ignored-for-import-before-finish.md) |
 | loss | [`add --has` made tenants that it never named skip migrations](has-skips-migration-of-unnamed-tenant.md) |
 | loss | [A migration ran twice if another tool ran it after a `--has`](has-speaks-for-tools-later-run.md) |
@@ -326,6 +329,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [Rebuilding one table let a migration commit rows that break another's deferred key](rebuild-cancels-deferred-violation.md) |
 | loss | [A table rebuild in a migration deleted the rows of child tables](rebuild-deletes-children.md) |
 | loss | [A released import took writes before its migrations, which then converted them](released-import-takes-writes-too-soon.md) |
+| loss, **open** | [A framework repeats a migration of Paddock's if its list has an ordinary name](renamed-list-repeats-migration.md) |
 | loss | [The import of an embedded replica's file took a migration twice](replicas-file-repeats-migration.md) |
 | loss | [A restore or a fork of the past let an unknown import take writes](restore-ends-import-hold.md) |
 | loss | [After a restore, a migration that the content had ran again](restore-repeats-migration.md) |
@@ -342,6 +346,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [After an old copy of storage, a tenant with no trail skipped a migration](tenant-without-trail-skips-migration.md) |
 | loss | [Flyway's and golang-migrate's tables were misread](tool-list-misread.md) |
 | loss | [A tool repeated a migration if it had the admin token, or ran on a branch](tool-with-admin-token-repeats-migration.md) |
+| loss, **open** | [A tool repeats a migration of Paddock's that it runs with no transaction](tool-without-transaction-repeats-migration.md) |
 | loss | [The shell loads an old dump into a migrated tenant, if any other statement follows it](trailing-statement-passes-dump-guard.md) |
 | loss | [A new writer takes writes on the word of a plan that may be an old copy](unchecked-plan-lets-a-new-writer-serve.md) |
 | loss | [Migrations ran again if their tool's table had an unknown name](unread-tools-table-reruns-migrations.md) |
@@ -1101,6 +1106,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [After a failed script, serverless can forget its transaction unnoticed](failed-script-leaves-unguarded-transaction.md) |
 | loss | [An application's first schema passes for a dump, so a later `REPLACE` may cascade](first-schema-ends-keys-off-note.md) |
 | loss | [A fix that is sent over HTTP loses the CR in its quoted text](fix-drops-cr-in-quoted-text.md) |
+| loss, **open** | [Eloquent or Django runs a migration again if an outage has kept it from recording it](framework-repeats-migration-after-outage.md) |
 | loss | [Behind a gateway that sorts JSON's keys, a migration of `@tursodatabase/serverless` deleted child rows](gateway-that-sorts-json-lifts-client-guards.md) |
 | loss | [The Go client swaps the arguments of `:2, :1` and `@p2, @p1`](go-client-swaps-numbered-arguments.md) |
 | loss | [The Go driver's pool loses foreign_keys=OFF, and a DELETE cascades](go-pool-loses-keys-off-and-cascades.md) |

@@ -12,6 +12,6 @@ Severity: loss
 
 **Fix.** An export or a dump of the past asks an open tenant's writer for its settings. So does a query at a tag, if the tag's content lacks a migration. Those now wait for a failover of that writer. An operator's word [makes a checkpoint](accepted-loss-forgets-skip-and-migrates-twice.md) too, but the `--has` of a group's first `add` reaches each tenant without one. The writer's own exports go by the same function, `Source.Progress`.
 
-A copy that was made between the change by hand and the `--has` still can't know of it, and nor can a tag that was sealed then.
+A copy that was made between the change by hand and the `--has` [still can't know of it](copy-before-has-repeats-migration.md), and nor can a tag that was sealed then.
 
 **Test.** `TestEveryWayOutOfATenantListsTheSameMigrations` in `e2e`.

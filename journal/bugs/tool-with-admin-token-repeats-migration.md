@@ -10,6 +10,6 @@ Severity: loss
 
 **Cause.** [The guard of the tools' tables](django-runs-paddocks-migration-again.md) spared the admin token so that an operator could mend such a table. A branch has no count of migrations. And a table with none of the migrations was taken for an unrelated tool's.
 
-**Fix.** No token is spared, since a fix or a migration can mend the table. A branch goes by the list with which it was forked. A table with none of the migrations counts too, unless they say that they aren't for it. Reading the code also showed that a standby which runs a transaction knows no migrations, so such a write now goes to the writer. That last change has no test.
+**Fix.** No token is spared, since a fix or a migration can mend the table. A branch goes by the list with which it was forked. A table with none of the migrations counts too, unless they say that they aren't for it.
 
-**Test.** `TestAToolRunsNoMigrationAgainThatPaddockHasApplied` in `e2e`.
+**Test.** `TestAToolRunsNoMigrationAgainThatPaddockHasApplied` and `TestAToolIsStoppedInALentTransactionToo` in `e2e`.

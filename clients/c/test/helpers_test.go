@@ -1,7 +1,12 @@
 package test
 
 import (
+	"bytes"
+	"io"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"testing"
@@ -80,4 +85,27 @@ connection.cursor().execute(r"CREATE TABLE IF NOT EXISTS names(a CHECK (a REGEXP
 connection.cursor().execute("INSERT INTO names VALUES (%s)", [sys.argv[1]])`)
 	output(t, r.command("env", "FILE=local.db", python, "insert.py", "Müller"))
 	devtest.Terminal{T: t}.Fails(`"names" has a REGEXP`, "tenant import copy "+filepath.Join(r.dir, "local.db")+r.asAdmin())
+}
+
+// This is an expected failure, of the open bug framework-repeats-migration-after-outage.
+func TestEloquentStillRepeatsAMigrationWhoseRecordWasLost(t *testing.T) {
+	r := newHelpersRig(t)
+	r.shell(nameAt(r.proxy), "CREATE TABLE entries AS SELECT 5 amount; CREATE TABLE migrations(id INTEGER PRIMARY KEY, migration, batch);")
+	target, err := url.Parse(r.proxy)
+	must(t, err)
+	outage := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		body, _ := io.ReadAll(req.Body)
+		if req.Body = io.NopCloser(bytes.NewReader(body)); bytes.Contains(body, []byte("insert into")) {
+			giveUp(w)
+		} else {
+			httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, req)
+		}
+	}))
+	defer outage.Close()
+	behind := *r
+	behind.proxy = outage.URL
+	matches(t, output(t, r.command(behind.setUpEloquent(), "outage.php")), `insert into "migrations"`)
+	r.write("tenants.php", r.examples("php.md", "php")[0]) // which has the address
+	output(t, r.command("php", "outage.php"))
+	r.want("SELECT amount FROM entries", "50000")
 }

@@ -32,13 +32,7 @@ func writesToolsList(sql []byte) bool {
 }
 
 func (x *executor) judgeTool(kind sqltext.Kind, sql []byte) error {
-	if !changesRows(kind) || !writesToolsList(sql) {
-		return nil
-	}
-	if t := x.req.tape; t != nil && t.role != repeating { // a borrower doesn't know the tenant's migrations
-		t.spoilt = true
-	}
-	if x.req.Lister == nil {
+	if !changesRows(kind) || x.req.Lister == nil || !writesToolsList(sql) {
 		return nil
 	}
 	return x.req.Lister.JudgeTool(x.lookUp)

@@ -14,6 +14,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/worker/feed/commits"
 	"paddock/internal/worker/feed/replica"
 	"paddock/internal/worker/pages"
@@ -241,7 +242,9 @@ func (d *Download) send(numbers iter.Seq[uint32], read func(uint32, []byte) erro
 		}
 		if number == 1 {
 			(*sqlitefile.Header)(page).EnterWAL() // which is how both clients apply pages
-			(*sqlitefile.Header)(page).MarkAsReplica()
+			if level.Has(level.Fifth) {           // all workers must send the same, since libSQL compares the frames that it gets again after a crash
+				(*sqlitefile.Header)(page).MarkAsReplica()
+			}
 		}
 		d.pending = d.encode(d.pending, number, page)
 		d.feeds.ofPages.events.Inc()

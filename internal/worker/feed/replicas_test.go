@@ -45,7 +45,6 @@ func essence(file []byte) []byte {
 	}
 	file = must(io.ReadAll(sqlitefile.Scrubbed(bytes.NewReader(file), int64(len(file)))))
 	(*sqlitefile.Header)(file).EnterWAL()
-	(*sqlitefile.Header)(file).MarkAsReplica()
 	return file
 }
 
