@@ -82,8 +82,11 @@ func summary(entries []entry, ways int) string {
 		"| Kinds of damage from earlier releases that no upgrade mends | %d |\n| Faults of clients that Paddock refuses by default | %d |\n"+
 		"| Open bugs of access | %d |\n| Open bugs that stop or stall service | %d |\n| Other open bugs | %d |\n\n",
 		open("loss"), open("wrong"), ways, all(statusDamage), all(statusClient), open("leak"), open("outage"), open("refusal", "minor"))
-	for _, e := range choose(entries, statusOpen, "loss") {
-		text = fmt.Appendf(text, "Data can be lost: [%s](journal/bugs/%s.md).\n\n", e.symptom, e.name)
+	for i, e := range choose(entries, statusOpen, "loss") {
+		if i == 0 {
+			text = append(text, "These open bugs lose or alter data:\n\n"...)
+		}
+		text = fmt.Appendf(text, "- [%s](journal/bugs/%s.md).\n", e.title, e.name)
 	}
-	return string(text) + "[The known issues](docs/known-issues.md) describe the bugs, and [the advisories](docs/advisories.md) find what earlier releases may have damaged.\n"
+	return string(text) + "\n[The known issues](docs/known-issues.md) describe the bugs, and [the advisories](docs/advisories.md) find what earlier releases may have damaged.\n"
 }
