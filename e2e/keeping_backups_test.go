@@ -328,3 +328,37 @@ func TestNothingIsPrunedBetweenAnOldCopysReturnAndItsAcceptance(t *testing.T) {
 	s.cli.Fails("migrate confirm", "backup prune --keep-days 0", place)
 	s.placeGives(place, map[string]string{"acme": "7 8"})
 }
+
+func TestNothingIsPurgedWhileNobodyRemembersTheHolds(t *testing.T) {
+	s := startFileSite(t)
+	s.seven("acme", "first", "second")
+	s.cli.Prints("", "tag create audit --tenant acme")
+	goBack, workers := s.copyStorage(), s.Role(api.RoleWorker)
+	s.cli.Prints("", "tenant legal-hold acme --reason case")
+	forget := func(workers ...*devcluster.Node) {
+		s.must(devcluster.StopInOrder(s.Nodes))
+		for _, n := range workers {
+			s.must(os.Remove(filepath.Join(n.Dir, "cluster", "orders")))
+		}
+	}
+	forget(workers[1:]...)
+	goBack()
+	s.soon("one worker's memory is enough", func() bool {
+		return s.admin("GET /v1/tenants/acme", "").status == http.StatusOK && s.show("acme").LegalHold != nil
+	})
+	for i, name := range []string{"first", "second"} {
+		s.cli.Prints("Purged", "tenant delete --purge --url", workers[i].URL, name)
+	}
+
+	forget(workers...)
+	goBack()
+	for range 2 { // neither a restart nor a second acceptance brings any memory
+		s.cli.Fails("no worker remembers the legal holds", "tenant delete acme --purge")
+		s.cli.Fails("no worker remembers the legal holds", "tag delete audit --tenant acme")
+		s.must(devcluster.StopInOrder(s.Nodes))
+		s.must(s.Restart(t.Context()))
+		s.cli.Prints("", "accept-loss --all --yes")
+	}
+	s.confirmMigrations()
+	s.cli.Prints("Purged", "tenant delete first --purge")
+}

@@ -22,7 +22,7 @@ Every purge, shred and deletion of a tag leaves one, in a head of that name's ow
 | Option | Why not |
 |---|---|
 | Only stop expiry until the operator confirms | A purge could still erase a tenant whose hold was lost. And migrations make the confirmation urgent, so it would be given in a hurry |
-| Also refuse purges until then | The guides purge damaged tenants, and repeat shreds, at just that time |
+| Also refuse purges until then | The guides purge damaged tenants, and repeat shreds, at just that time. So they are refused only if no worker remembers the holds |
 | A second confirmation, for keeping alone | It was the first design. Once workers remember the orders, it adds a command and a state for little. The price is that `migrate confirm` now speaks for more than its name says |
 | Spread holds between nodes, as revocations are | A hold can be lifted, so that needs a tombstone for each, which 0.6.0 wouldn't write. A worker instead forgets an order once it knows that the record dropped it without going back |
 | Put a lost group's tag back | Its tenants may have lost the commits that it stood for. It is only named |
@@ -42,6 +42,6 @@ The unconfirmed record was at first a problem in the status. A roll waits for ev
 ## What remains
 
 - Workers that have all lost their disks can't tell storage from an old copy, so that too stops expiry until the operator confirms.
-- An open tenant in an old copy may seal a tag that was pending then with earlier content.
-- If every worker has lost its disk and storage is an old copy too, nobody remembers a hold. Nothing expires, but a purge works.
+- An open tenant in an old copy might seal a tag that was pending then with earlier content. Four tries on the real program didn't show it: the tenant still had its log, or waited for `accept-loss`, which marked the tag as lost.
+- If every worker has lost its disk and storage is an old copy too, nobody remembers a hold. Nothing is destroyed until the operator confirms, but the operator must know which to repeat.
 - One last copy of a tag keeps its whole snapshot, or all the copies that were set aside with it, even those of purged tenants. The prune names it.

@@ -38,6 +38,7 @@ var open = []bug{
 	{"libsql-exec-swaps-limit-and-offset", always, 1, 5},
 	{"libsql-sync-of-busy-tenant-never-ends", always, 1, 8},
 	{"libsql-writes-join-abandoned-transaction", always, 1, 10},
+	{"old-copy-lacks-later-group-tag", always, 1, 15},
 	{"old-dumps-rows-miss-migration", always, 1, 5},
 	{"query-wakes-tenant-that-needs-mend", always, 1, 12},
 	{"renamed-list-repeats-migration", always, 1, 5},

@@ -45,6 +45,7 @@ func (r *Record) Young(id clusterid.ID) bool {
 func (r *Record) Inherit(saved Record, origin clusterid.ID) {
 	r.Adopt(saved)
 	r.noteRewound()
+	r.Remembered = r.Rewound // by the backup's place
 	if r.Past = oldPast; saved.Young(origin) {
 		r.Past = youngPast
 	}
@@ -72,23 +73,31 @@ func (r *Record) EndCopying() {
 // MarkUsed returns a record that isn't blank. Unless a restore has begun already, none can afterwards.
 // Workers that call it together wait for one of them.
 func (r *Records) MarkUsed(ctx context.Context) (*Record, error) {
-	marked := errors.New("another worker has marked it")
-	_, err := r.update(ctx, func(state storage.State) error {
-		if found, err := readRecord(state.Head); err != nil || found.Blank() {
-			return err
-		}
-		if settled, err := r.Refresh(ctx); err != nil || settled.Blank() {
-			return err
-		}
-		return marked
-	}, func(record *Record) error {
-		record.Used = true
-		return nil
-	})
-	if err != nil && !errors.Is(err, marked) {
+	if err := r.updateWhile(ctx, (*Record).Blank, func(record *Record) { record.Used = true }); err != nil {
 		return nil, err
 	}
 	return r.Current(), nil
+}
+
+// updateWhile is for a change that many workers may make together. They wait for one of them, unless the record then still needs it.
+func (r *Records) updateWhile(ctx context.Context, needs func(*Record) bool, change func(*Record)) error {
+	made := errors.New("another worker has made the change")
+	_, err := r.update(ctx, func(state storage.State) error {
+		if found, err := readRecord(state.Head); err != nil || needs(found) {
+			return err
+		}
+		if settled, err := r.Refresh(ctx); err != nil || needs(settled) {
+			return err
+		}
+		return made
+	}, func(record *Record) error {
+		change(record)
+		return nil
+	})
+	if errors.Is(err, made) {
+		return nil
+	}
+	return err
 }
 
 // An OwnKey is the order to give a tenant a master key of its own.

@@ -15,7 +15,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [tenants](#tenants) | 19 | 29 | 16 | 1 | 10 | 7 | 1 |
 | [backups](#backups) | 65 | 38 | 10 | 24 | 14 | 10 | 0 |
 | [replication](#replication) | 17 | 3 | 1 | 21 | 3 | 7 | 3 |
-| [storage](#storage) | 28 | 7 | 11 | 45 | 6 | 12 | 3 |
+| [storage](#storage) | 30 | 7 | 11 | 45 | 6 | 12 | 4 |
 | [cluster](#cluster) | 6 | 4 | 0 | 33 | 1 | 4 | 2 |
 | [access](#access) | 2 | 6 | 50 | 7 | 11 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 43 | 11 | 7 | 2 |
@@ -780,11 +780,13 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A flipped bit in a worker's temporary files was served, committed and stored](damaged-journal-is-committed.md) |
 | loss | [One blank reply from S3 erased a deleted tenant that should have been kept](empty-listing-erases-deleted-tenant.md) |
 | loss | [One flipped bit in a bucket deletes a live tenant, and its files are then erased](flipped-bit-in-bucket-deletes-tenant.md) |
+| loss | [A held tenant can be purged after storage has gone back and every worker has lost its disk](hold-is-forgotten-with-every-disk.md) |
 | loss | [The list of open tenants could leave out a lease that a claim had found](index-omits-a-claimed-lease.md) |
 | loss | [A log that Pebble kept for reuse proves an index that has lost its tables](kept-log-proves-empty-index.md) |
 | loss | [Giving memory back empties other cached pages where the kernel's pages are large](large-kernel-pages-empty-cached-pages.md) |
 | loss | [A copy of storage that lacked only its last second passed after every worker had crashed](last-seconds-copy-of-storage-passes.md) |
 | loss | [A mover's late publish of the map undoes the first group's return to a copy, and new commits are lost](late-map-brings-back-lost-history.md) |
+| loss, **open** | [An old copy of storage lacks a group's tag that was made after it](old-copy-lacks-later-group-tag.md) |
 | loss | [An old copy of storage silently lost the commit of a tenant that had just woken](old-copy-loses-woken-tenants-commit.md) |
 | loss | [An old copy of the bucket is taken for the original](old-copy-of-storage-accepted.md) |
 | loss | [After an outage, running workers take writes on an old copy of storage for seconds](old-copy-served-after-outage.md) |

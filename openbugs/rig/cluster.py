@@ -139,6 +139,16 @@ class Cluster:
         for node in nodes:
             node.resume()
 
+    def go_back(self) -> None:
+        """Starts the nodes, which are off, on the stores' copies, by the guide's steps before `accept-loss`."""
+        for store in self.stores:
+            store.restore_disk()
+        for worker in self.workers:
+            (worker.folder / "cluster" / "mark").unlink(missing_ok=True)
+        for node in self.nodes:
+            node.start()
+        assert until(lambda: all(worker.is_ready() for worker in self.workers), 60)
+
     def call(
         self, method: str, path: str, body: Body = None, via: int = 0, headers: dict[str, str] | None = None, timeout: float = 40
     ) -> Reply:

@@ -26,6 +26,14 @@ func (t *Tenants) verify(ctx context.Context) error {
 	return err
 }
 
+// checkHoldsKnown is verify for a call that erases at once what it names.
+func (t *Tenants) checkHoldsKnown(ctx context.Context) error {
+	if err := t.verify(ctx); err != nil || t.Record().HoldsKnown() {
+		return err
+	}
+	return api.Errorf(api.Kept, "storage may have gone back, and no worker remembers the legal holds: repeat any that `paddock tenant legal-hold` lacks, and run `paddock migrate confirm`")
+}
+
 // permit is for a deleted tenant whose record has been claimed.
 func (t *Tenants) permit(ctx context.Context, k deleted.Tenant) (tags.Permit, error) {
 	return tags.Authority{Passed: t.Pages.Clock().Passed, Reread: t.verify, Record: t.Record}.Permit(ctx, func(r *cluster.Record) (tags.Tenant, error) {

@@ -147,6 +147,9 @@ func (t *Tenants) longerUntil(how api.KeepTag) (time.Time, error) {
 
 // DeleteTag removes a tenant's own tag. Only a purge removes one that is still to be kept.
 func (t *Tenants) DeleteTag(ctx context.Context, tenant, name string, purge bool) error {
+	if err := t.checkHoldsKnown(ctx); err != nil {
+		return err
+	}
 	found, err := t.ownTag(ctx, tenant, name)
 	if err == nil {
 		err = cmp.Or(tags.CheckHold(found.Keeping), history.CheckRemoval(found.Tag, purge, t.Pages.Clock().Passed())) // before it wakes
