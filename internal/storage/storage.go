@@ -13,6 +13,8 @@ var (
 	// ErrStale means that the call carried a lease number that storage has moved past. A refused
 	// Publish may still have reached one store, and so may still be returned by a later claim.
 	ErrStale = errors.New("storage has promised a later lease")
+	// ErrDamaged means that storage has given a head which is not as it was written.
+	ErrDamaged = errors.New("the head is damaged")
 	// ErrNoFile means that the file doesn't exist.
 	ErrNoFile = errors.New("no such file in storage")
 	// ErrUnlisted means that a listing of files might lack some, until a store is back. See [MayBeIncomplete].

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -160,5 +161,30 @@ func testADamagedKeyCanBeShredded(t *testing.T, server string) {
 	must(t, s.Publish(t.Context(), name, head))
 	if state, err := s.Read(t.Context(), name); err != nil || !state.Head.Deleted {
 		t.Errorf("after its shred it is %+v: %v", state, err)
+	}
+}
+
+func testStrayHead(t *testing.T, server string) {
+	ctx, s := t.Context(), open(t, server, "stray")
+	reservation, err := storage.Reserve(ctx, s)
+	must(t, errors.Join(err, storage.Found(ctx, s, reservation, storagetest.Cluster)))
+	identity, err := storage.ReadIdentity(ctx, s)
+	must(t, err)
+	s.Bind(identity.ID())
+	for _, name := range []string{"acme", "bolt"} {
+		must(t, s.Publish(ctx, name, coldHead(0)))
+	}
+	s = spoil(t, server, "stray", "acme", func(o *object) { o.storage ^= 1 << 6 })
+	s.Bind(identity.ID())
+	page, err := s.List(ctx, storage.Query{Names: []string{"acme", "bolt"}, KeepUnreadable: true})
+	if must(t, err); len(page.Entries) != 2 || !page.Entries[0].Unreadable || page.Entries[1].Unreadable {
+		t.Errorf("the listing has %+v", page.Entries)
+	}
+	if _, err := s.Read(ctx, "acme"); !errors.Is(err, storage.ErrDamaged) {
+		t.Errorf("a read gives %v", err)
+	}
+	s.Bind(identity.ID() + 1)
+	if _, err := s.Read(ctx, "bolt"); !errors.Is(err, storage.ErrWrongStorage) {
+		t.Errorf("in another cluster's bucket, a read gives %v", err)
 	}
 }

@@ -26,7 +26,10 @@ func (s *Storage) load(ctx context.Context, name string) (object, error) {
 	case err != nil:
 		return object{}, err
 	case o.storage != 0 && s.id() != 0 && o.storage != s.id():
-		return object{}, storage.ErrWrongStorage
+		if err := s.confirm(ctx); err != nil {
+			return object{}, err
+		}
+		return object{}, undecodable{fmt.Errorf("the head of %s is damaged or astray, since it names another storage than its bucket does", name), o.etag}
 	case o.Head.Lease == 0:
 		return o, s.confirm(ctx)
 	case !o.checked:
@@ -66,7 +69,7 @@ type undecodable struct {
 	etag string
 }
 
-func (e undecodable) Unwrap() error { return e.error }
+func (e undecodable) Unwrap() []error { return []error{e.error, storage.ErrDamaged} }
 
 // unreadable says whether an error from [Storage.load] is that one object's own, and won't pass by itself.
 func unreadable(err error) bool {

@@ -40,6 +40,7 @@ func TestOnARealServer(t *testing.T) {
 		storagetest.Run(t, listing(t, open(t, s3test.Proxy(t, server, s3test.Sometimes(10, 1)), "listed")))
 	})
 	t.Run("heads that have no checksum", func(t *testing.T) { testUnchecked(t, server) })
+	t.Run("a head that names another storage", func(t *testing.T) { testStrayHead(t, server) })
 	t.Run("the pass that gives them one", func(t *testing.T) { testAddChecksums(t, server) })
 	t.Run("a server that takes a lone dot for part of a path, as MinIO does", func(t *testing.T) {
 		s, ctx := open(t, s3test.Proxy(t, server, func(r *http.Request) s3test.Fault {
