@@ -3,7 +3,7 @@
 // Each key is a head of its own, beside its tenant's and apart from its files. Invariants:
 //   - K1. A key's head is settled before any tenant's head names it.
 //   - K2. A wrapped key is replaced only by one that has been seen to unwrap, and only a shred removes one.
-//   - K3. A tenant closes only on its key service's own word, or after a shred. Its log and its wrapped key stay.
+//   - K3. A tenant closes only on its key service's own word, after a shred, or if its key's record is damaged. Its log and its wrapped key stay.
 //   - K4. A group is found to have no plain copy only by a pass that began once no worker could make a plain tenant in it.
 //   - K5. A master key is released only by a count of all keys, which marks it in the cluster record first. Whoever stores a key reads
 //     that record afterwards, and takes the mark or the release away if the key needs that master key.

@@ -3,12 +3,14 @@ package keys
 import (
 	"bytes"
 	"context"
+	"errors"
 	"maps"
 	"math"
 	"slices"
 	"sync"
 	"time"
 
+	"paddock/api"
 	"paddock/internal/base/crypt"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/parallel"
@@ -23,6 +25,8 @@ const (
 	checkEvery = 20 * time.Second
 	// keepFor is how long a key that nothing needs stays.
 	keepFor = 20 * time.Second
+	// rereadEvery is how often the record of an open tenant's key is read, in case storage has damaged or lost it.
+	rereadEvery = 5 * time.Minute
 
 	checksAtOnce = 256
 )
@@ -68,7 +72,7 @@ func (r *Ring) Review(ctx context.Context, users Users, now time.Time) {
 		}
 		return now.Sub(h.usedAt) >= keepFor && !users.Holds(r.recordOf(h).TenantName()) && r.drop(h)
 	})
-	r.rereadChanged(ctx, all)
+	r.reread(ctx, slices.Concat(r.changed(all), longUnread(all, inUse, now)))
 	byFate, due := map[fate][]*held{}, map[fate]bool{}
 	for _, h := range all {
 		if h.key.Withdrawn() != nil {
@@ -83,7 +87,7 @@ func (r *Ring) Review(ctx context.Context, users Users, now time.Time) {
 	maps.DeleteFunc(r.checked, func(m fate, _ time.Time) bool { return byFate[m] == nil })
 	var mu sync.Mutex
 	_ = parallel.Each(checksAtOnce, slices.Collect(maps.Keys(due)), func(m fate) error {
-		if r.check(ctx, byFate[m]) {
+		if r.check(ctx, byFate[m], inUse) {
 			mu.Lock()
 			defer mu.Unlock()
 			r.checked[m] = now
@@ -121,13 +125,25 @@ func (r *Ring) withdrawKey(h *held, why error) {
 	r.failures[h.key.ID()] = failure{why, time.Now().Add(errorLasts)}
 }
 
-// rereadChanged brings the records up to the cluster's changes. One that can't be read now is tried again at the next review.
-func (r *Ring) rereadChanged(ctx context.Context, all []*held) {
+// longUnread returns some keys in use whose records are due to be read, and takes them for read.
+func longUnread(all []*held, inUse map[crypt.KeyID]bool, now time.Time) (due []*held) {
+	for _, h := range all {
+		if h.readAt.IsZero() {
+			h.readAt = now
+		} else if inUse[h.key.ID()] && now.Sub(h.readAt) >= rereadEvery && len(due) < checksAtOnce {
+			h.readAt, due = now, append(due, h)
+		}
+	}
+	return due
+}
+
+// changed returns the keys whose records are behind the cluster's changes. One that can't be read now comes again at the next review.
+func (r *Ring) changed(all []*held) (stale []*held) {
 	changes := r.cfg.Records.Current().KeyNews()
 	wentBack := changes.Era != r.era
 	r.era = changes.Era
 	r.mu.Lock()
-	var stale []*held
+	defer r.mu.Unlock()
 	for _, h := range all {
 		if wentBack {
 			h.changes = math.MaxUint64 // since which nothing is known
@@ -141,17 +157,20 @@ func (r *Ring) rereadChanged(ctx context.Context, all []*held) {
 			h.changes = changes.Count
 		}
 	}
-	r.mu.Unlock()
-	r.reread(ctx, stale)
+	return stale
 }
 
-// reread leaves the records that it can't read as they are. It withdraws the keys that are shredded.
+// reread leaves the records that it can't read as they are. It withdraws the keys that are shredded, or whose records are damaged.
 func (r *Ring) reread(ctx context.Context, some []*held) {
 	ctx, cancel := context.WithTimeout(ctx, callWait)
 	defer cancel()
 	changes := r.changes()
 	_ = parallel.Each(checksAtOnce, some, func(h *held) error {
-		record, err := r.readAgain(ctx, r.recordOf(h))
+		was := r.recordOf(h)
+		record, err := r.readAgain(ctx, was)
+		if errors.Is(err, storage.ErrDamaged) || record.Damage != nil {
+			r.withdrawKey(h, api.Errorf(api.KeyDenied, "the wrapped key of %s is damaged, so restore the tenant from a backup: %v", was.TenantName(), err))
+		}
 		if err != nil {
 			return err
 		}
@@ -163,6 +182,8 @@ func (r *Ring) reread(ctx context.Context, some []*held) {
 		defer r.mu.Unlock()
 		if bytes.Equal(record.Wrapped, h.record.Wrapped) {
 			record.By = h.record.By
+		} else if record.At.Equal(h.record.At) { // no change did that
+			h.suspect = true
 		}
 		h.record, h.changes = record, changes
 		return nil

@@ -73,10 +73,14 @@ type held struct {
 	key  *crypt.Key
 	used atomic.Bool // since the last review
 
-	usedAt time.Time // only [Ring.Review] uses it
+	// Only [Ring.Review] uses these.
+	usedAt time.Time
+	readAt time.Time // when its record was last read, or first seen
+	proved []byte    // the wrapped key that has opened in a check, with the others of its fate that have
 
 	// Guarded by the ring's mutex.
 	record  Record
+	suspect bool   // its wrapped key may be damaged, and hasn't been tried since
 	changes uint64 // the cluster's count of changes to keys, from before the record was read
 }
 

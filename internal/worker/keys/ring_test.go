@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -406,5 +408,60 @@ func TestARotationCountsNoKeyThatOnlyOneStoreHasWrappedAgain(t *testing.T) {
 	w.storage = loneListing{w.storage, storage.Entry{Name: lone.Name, Head: lone.Head(), Doubt: storage.Lone}}
 	if g, r := w.sweep(), w.stored("acme", key); g.Wrapped != g.Round || r.KMS != w.master("next") {
 		t.Errorf("the rotation is at %+v, and the key is under %s", g, r.KMS)
+	}
+}
+
+func TestAKeyClosesWhenVaultGoesBackToAnEarlierKeyOfThatName(t *testing.T) {
+	w, v := newWorld(t), kmstest.StartVault(t, "books")
+	v.Use(t)
+	books := Origin{KMS: "hashivault://books"}
+	old, restore := w.mint("old", books), v.Save("books")
+	v.Destroy("books")
+	v.Write("transit/keys/books")
+	between := w.mint("between", books)
+	w.review("writer", true, old, between)
+	if w.review("writer", true, between); old.Withdrawn() == nil || between.Withdrawn() != nil {
+		t.Fatalf("under the second key: %v, %v", old.Withdrawn(), between.Withdrawn())
+	}
+
+	restore()
+	late := w.mint("late", books)
+	for _, node := range []string{"standby", "writer"} { // the first has never seen the second key at work
+		fetch := func(tenant string, id crypt.KeyID) *crypt.Key {
+			key, err := w.ring(node).Key(t.Context(), tenant, id, []lease.Member{{Node: "writer"}})
+			w.must(err)
+			return key
+		}
+		first, second, third := fetch("old", old.ID()), fetch("between", between.ID()), fetch("late", late.ID())
+		if w.review(node, true, first, second, third); first.Withdrawn() != nil || api.CodeOf(second.Withdrawn()) != api.KeyDenied || third.Withdrawn() != nil {
+			t.Errorf("after the restore, the %s has %v, %v, %v", node, first.Withdrawn(), second.Withdrawn(), third.Withdrawn())
+		}
+		clear(w.ring("writer").failures)
+	}
+}
+
+func TestAnOpenTenantClosesIfItsKeysRecordIsDamaged(t *testing.T) {
+	w := newWorld(t)
+	all := map[string]*crypt.Key{}
+	for _, name := range []string{"sound", "out-of-reach", "head", "record", "wrapping"} {
+		all[name] = w.mint(name, Origin{})
+	}
+	inUse := slices.Collect(maps.Values(all))
+	w.review("writer", false, inUse...)
+	record, wrapping := w.stored("record", all["record"]), w.stored("wrapping", all["wrapping"])
+	record.Wrapped = nil
+	wrapping.Wrapped[0]++
+	w.replace(record)
+	w.replace(wrapping)
+	w.ring("writer").cfg.Storage = storage.Intercept(w.storage, func(ctx context.Context, call storage.Call, run func(context.Context) error) error {
+		tenant, _, _ := Split(call.Name)
+		return cmp.Or(map[string]error{"head": storage.ErrDamaged, "out-of-reach": context.DeadlineExceeded}[tenant], run(ctx))
+	})
+	w.now = w.now.Add(rereadEvery)
+	w.review("writer", false, inUse...)
+	for name, key := range all {
+		if closed := api.CodeOf(key.Withdrawn()) == api.KeyDenied; closed == (name == "sound" || name == "out-of-reach") {
+			t.Errorf("%s gives %v", name, key.Withdrawn())
+		}
 	}
 }

@@ -20,7 +20,7 @@ type purpose int
 const (
 	forTenants  purpose = iota // three quarters, which the workers share equally
 	forRotation                // the rest, since one worker does that
-	forChecks                  // none, so that no burst delays a denial. There is one check for each master key
+	forChecks                  // none, so that no burst delays a denial. A check makes few calls
 )
 
 var errRate = errors.New("the cluster is calling it as often as its rate allows")

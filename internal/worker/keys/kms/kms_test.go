@@ -53,10 +53,7 @@ var errOther = errors.New("an ordinary error")
 
 func TestOnlyVaultsOwnWordIsADenial(t *testing.T) {
 	v := kmstest.StartVault(t, "books", "old", "gone")
-	for _, setting := range v.Env {
-		name, value, _ := strings.Cut(setting, "=")
-		t.Setenv(name, value)
-	}
+	v.Use(t)
 	books, old, gone := wrapped(t, "hashivault://books?rate=5"), wrapped(t, "hashivault://old"), wrapped(t, "hashivault://gone")
 	v.Deny("books")
 	books("a policy", ErrDenied)
@@ -169,4 +166,28 @@ func FuzzParse(f *testing.F) {
 			t.Errorf("%q gave %+v", text, u)
 		}
 	})
+}
+
+func TestAKeyOfAnyTypeThatTakesAnothersNameInVaultIsTheWrongOne(t *testing.T) {
+	v := kmstest.StartVault(t)
+	v.Use(t)
+	rsa, aes := []any{"type", "rsa-2048"}, []any{"type", "aes256-gcm96"}
+	for name, kinds := range map[string][2][]any{
+		"rsa-again": {rsa, rsa}, "rsa": {aes, rsa}, "aes": {rsa, aes}, "derived": {aes, {"derived", true}},
+		"signing": {aes, {"type", "ed25519"}}, "hmac": {aes, {"type", "hmac", "key_size", 32}}, "chacha": {aes, {"type", "chacha20-poly1305"}},
+	} {
+		v.Write("transit/keys/"+name, kinds[0]...)
+		expect := wrapped(t, "hashivault://"+name)
+		v.Destroy(name)
+		v.Write("transit/keys/"+name, kinds[1]...)
+		expect(name, ErrWrong)
+	}
+
+	expect := wrapped(t, "hashivault://aes")
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, `{"errors": ["no route"]}`, http.StatusBadRequest)
+	}))
+	defer gateway.Close()
+	t.Setenv("VAULT_ADDR", gateway.URL)
+	expect("a gateway that refuses everything", errOther)
 }

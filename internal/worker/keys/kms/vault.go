@@ -61,11 +61,11 @@ func vaultVersion(engine, key string, wrapped []byte) Version {
 	return Version(fmt.Sprintf("%s/%s%s%.9s", strings.Trim(engine, "/"), key, versionMark, number))
 }
 
-// call takes a 403 for a denial only if it comes again after the credentials have proved good. Vault has the same words
-// for a request with no token, which a proxy sends until it has logged in.
+// call takes a 403, or a 400 in unknown words, for a refusal only if it comes again after the credentials have proved good.
+// A request with no token gets those too, and a proxy sends such until it has logged in.
 func (t transit) call(ctx context.Context, path, name, value, wanted string) (string, error) {
 	result, err := t.callOnce(ctx, path, name, value, wanted)
-	if !errors.Is(err, errForbidden) {
+	if !errors.Is(err, errForbidden) && !errors.Is(err, errUnfit) {
 		return result, err
 	}
 	if err := t.checkCredentials(ctx); err != nil {
@@ -74,7 +74,7 @@ func (t transit) call(ctx context.Context, path, name, value, wanted string) (st
 	return t.callOnce(ctx, path, name, value, wanted)
 }
 
-var errForbidden = fmt.Errorf("%w", ErrDenied)
+var errForbidden, errUnfit = fmt.Errorf("%w", ErrDenied), fmt.Errorf("%w", ErrWrong)
 
 // checkCredentials passes them if the question itself is barred, by a policy or by a gateway, or no denial could ever count.
 func (t transit) checkCredentials(ctx context.Context) error {
@@ -97,7 +97,7 @@ func wordsOf(e *vault.ResponseError) string {
 func (t transit) callOnce(ctx context.Context, path, name, value, wanted string) (string, error) {
 	answer, err := t.client.Logical().WriteWithContext(ctx, t.engine+"/"+path, map[string]any{name: value})
 	if refusal, ok := errors.AsType[*vault.ResponseError](err); ok {
-		return "", vaultError(refusal)
+		return "", vaultError(refusal, strings.HasPrefix(path, "decrypt/"))
 	} else if err != nil {
 		return "", err
 	}
@@ -109,8 +109,9 @@ func (t transit) callOnce(ctx context.Context, path, name, value, wanted string)
 	return "", fmt.Errorf("the answer from %s has no %s: is that a transit engine?", t.engine, wanted)
 }
 
-// vaultError goes by the words, since Vault has no codes.
-func vaultError(e *vault.ResponseError) error {
+// vaultError goes by the words, since Vault has no codes. A request to decrypt has only the key's name and the ciphertext,
+// so any 400 for that says that the two don't fit.
+func vaultError(e *vault.ResponseError, decrypting bool) error {
 	words := wordsOf(e)
 	says := func(status int, text string) bool {
 		return !e.RawError && e.StatusCode == status && strings.Contains(words, text)
@@ -124,8 +125,11 @@ func vaultError(e *vault.ResponseError) error {
 		return fmt.Errorf("%w (%w)", ErrDenied, err)
 	case says(http.StatusBadRequest, "disallowed by policy"):
 		return fmt.Errorf("%w (%w)", ErrRetired, err)
-	case says(http.StatusBadRequest, "authentication failed"), says(http.StatusBadRequest, "invalid ciphertext"):
+	case says(http.StatusBadRequest, "authentication failed"), says(http.StatusBadRequest, "invalid ciphertext"),
+		says(http.StatusInternalServerError, "failed to RSA decrypt the ciphertext"): // no other type of key calls that an error of Vault's own
 		return fmt.Errorf("%w (%w)", ErrWrong, err)
+	case decrypting && words != "" && says(http.StatusBadRequest, "") && !says(http.StatusBadRequest, "missing client token"):
+		return fmt.Errorf("%w (%w)", errUnfit, err)
 	}
 	return err
 }

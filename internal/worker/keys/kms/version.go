@@ -34,6 +34,9 @@ func (v Version) Key() Version {
 	return Version(key)
 }
 
+// Reusable says whether the service may give v to other contents too, as Vault does to a key that is made again or restored.
+func (v Version) Reusable() bool { return v != v.Key() }
+
 // Covers says whether giving up v gives up another too. Vault can retire a version only with all before it.
 func (v Version) Covers(other Version) bool {
 	return v != "" && v.Key() == other.Key() && other.number() <= v.number()

@@ -120,6 +120,22 @@ func (v *Vault) Destroy(key string) {
 	check(v.t, err)
 }
 
+// Use gives the test's own process a worker's environment.
+func (v *Vault) Use(t *testing.T) {
+	for _, setting := range v.Env {
+		name, value, _ := strings.Cut(setting, "=")
+		t.Setenv(name, value)
+	}
+}
+
+// Save returns a function that puts a key back as it is now.
+func (v *Vault) Save(key string) (restore func()) {
+	v.Write("transit/keys/"+key+"/config", "exportable", true, "allow_plaintext_backup", true)
+	saved, err := v.root.Logical().ReadWithContext(v.t.Context(), "transit/backup/"+key)
+	check(v.t, err)
+	return func() { v.Write("transit/restore/"+key, "backup", saved.Data["backup"], "force", true) }
+}
+
 // Unmount removes the engine, with all its keys.
 func (v *Vault) Unmount() { check(v.t, v.root.Sys().UnmountWithContext(v.t.Context(), "transit")) }
 
