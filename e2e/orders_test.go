@@ -59,3 +59,14 @@ func TestAnOrderIsStoredAndFailsWhileAWorkerIsSilent(t *testing.T) {
 		cli.Prints("", order)
 	}
 }
+
+func TestARollBackStoresItsPauseWhileAWorkerIsSilent(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Workers: 4, Coordinators: 1})
+	s.orders()
+	other := s.through("worker-0")
+	s.Node("worker-3").Kill()
+	other.terminal().Fails("is stored.* worker-3 didn't answer", "migrate roll-back lines --group books --yes")
+	other.admin("GET /v1/migrations?group=books", "").has(`"paused":true`)
+}
