@@ -77,7 +77,14 @@ func reportServing(cmd *cobra.Command, r *backup.Restore, o backup.RestoreOption
 	}
 	cmd.PrintErrf("Tenants are served from now on. The backup has every commit that was acknowledged before %s%s.\n", r.Cut.Until.UTC().Format(time.RFC3339Nano), except)
 	for _, d := range r.Dropped {
-		cmd.PrintErrf("%s is left out, though its deletion may have come after that. If it was renamed, bring it back with `paddock backup restore PLACE %[1]s --snapshot %s`.\n", d.Name, d.Aside)
+		who, as := d.Name, ""
+		if d.Replaced {
+			who, as = "An earlier tenant called "+d.Name, " --as NEW-NAME"
+		}
+		cmd.PrintErrf("%s is left out, though its deletion may have come after that. If it was renamed, bring it back with `paddock backup restore PLACE %s --snapshot %s%s`.\n", who, d.Name, d.Aside, as)
+	}
+	if unkept := r.Snapshot.Unkept; len(unkept) > 0 {
+		cmd.PrintErrf("Warning: the backup couldn't read these deleted tenants, so only an earlier snapshot in this place may have their tags: %s.\n", someOf(unkept, len(unkept)))
 	}
 	if r.Unsure != nil {
 		cmd.PrintErrf("Warning: can't tell which tenants were deleted after that, and are left out: %v.\n", r.Unsure)

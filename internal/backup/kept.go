@@ -108,6 +108,9 @@ func copyKeptBeside(ctx context.Context, cluster *Cluster, place Place, s *Snaps
 		if c.present, err = inspect(ctx, place, log); err != nil {
 			return err
 		}
+		if err := c.loseDamaged(ctx, s.Kept); err != nil {
+			return err
+		}
 	}
 	if c.takeTemplates(ctx, s.Templates, s.verified()) != nil { // whoever judges the snapshot finds that
 		return ctx.Err()

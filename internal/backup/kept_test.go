@@ -80,3 +80,28 @@ func TestARestoredTagThatItsDeletedTenantsWereNotListedForSaysSo(t *testing.T) {
 		}
 	}
 }
+
+func TestAPruneSparesTheLastCopyOfATagWhoseDeletedTenantCantBeRead(t *testing.T) {
+	for _, unkept := range [][]string{nil, {"gone"}} {
+		r, record := newRig(t), new(cluster.Record)
+		r.touch("gone")
+		record.AddTag("", cluster.GroupTag{ID: 1, Name: "year-end", Time: r.now().Add(time.Second), Until: r.now().Add(time.Hour)})
+		run := func(change func(*Snapshot)) string {
+			r.ahead.Add(int64(time.Minute))
+			s, err := Load(t.Context(), r.place, r.mustRun().Snapshot)
+			r.must(err)
+			change(s)
+			r.must(save(t.Context(), r.place, snapshotKey(s.ID), s))
+			return s.ID
+		}
+		tagged := func(s *Snapshot) { s.Cluster.Record, _ = json.Marshal(record) }
+		run(tagged)
+		last := run(tagged)
+		r.remove("gone")
+		run(func(s *Snapshot) { s.Unkept = unkept })
+		pruned, err := Prune(t.Context(), r.cluster, r.place, 0)
+		if r.must(err); len(pruned.LastTags) != len(unkept) || unkept != nil && pruned.LastTags[snapshotKey(last)] != "gone@year-end" {
+			t.Errorf("with %q unread, it gave %+v", unkept, pruned)
+		}
+	}
+}

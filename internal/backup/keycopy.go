@@ -110,6 +110,25 @@ func (c keyCopier) place(ctx context.Context) (keyPlace, error) {
 	return p, err
 }
 
+// placeIfNeeded returns none if the backup has no place for keys, and the cluster has no key.
+func (c keyCopier) placeIfNeeded(ctx context.Context) (keyPlace, error) {
+	if p, err := c.place(ctx); !errors.Is(err, errNoKeyPlace) {
+		return p, err
+	}
+	for after := ""; ; {
+		page, err := c.cluster.keysOf(ctx, "", after)
+		if err != nil || len(page.Names) == 0 {
+			return keyPlace{}, err
+		}
+		for _, stored := range page.Names {
+			r, err := parseKey(stored)
+			if after = stored.Name; err != nil || r.Live() {
+				return keyPlace{}, fmt.Errorf("the backup can't give %s: %w", keys.Record{Name: stored.Name}.TenantName(), errNoKeyPlace)
+			}
+		}
+	}
+}
+
 // copyOne comes before the first copy of a tenant that needs the key.
 func (c keyCopier) copyOne(ctx context.Context, name string) error {
 	p, err := c.place(ctx)
@@ -134,18 +153,14 @@ func (c keyCopier) catchUp(ctx context.Context, last api.KeyBackup) (api.KeyBack
 	if err != nil {
 		return last, err
 	}
-	p, err := c.open(ctx)
-	if errors.Is(err, errNoKeyPlace) {
-		return api.KeyBackup{}, nil // each tenant that needs one is missed
+	p, err := c.placeIfNeeded(ctx)
+	if err != nil {
+		return last, err
+	} else if p.Place == nil {
+		return api.KeyBackup{}, nil
 	}
 	note := api.KeyBackup{Changes: changes.Count, Era: changes.Era, Lost: last.Lost}
-	if err == nil {
-		if note.Where = p.String(); note.Equal(last) {
-			return note, nil
-		}
-		p, err = c.place(ctx)
-	}
-	if err != nil {
+	if note.Where, err = p.name(ctx); err != nil || note.Equal(last) {
 		return last, err
 	}
 	tenants, known := changes.Since(last.Changes)

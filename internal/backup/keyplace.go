@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io/fs"
 	"iter"
+	"os"
 	"path"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/zeebo/xxh3"
 
@@ -28,6 +30,7 @@ import (
 const (
 	keyPlaceKey    = "key-place" // in the data's place: where that is
 	keyOwnerKey    = "cluster"
+	keyNameKey     = "name" // see [keyPlace.name]
 	keysFolder     = "keys"
 	shreddedFolder = "shredded"
 	keyFolders     = 256
@@ -73,6 +76,31 @@ func keyLocation(ctx context.Context, place Place) (location string, _ error) {
 
 // A keyPlace has each key as keys/XX/TENANT/ID.TIME, and in its place shredded/TENANT.ID once it is destroyed.
 type keyPlace struct{ Place }
+
+// name is what the cluster knows the place by. A directory keeps its first, which has a host's name, when another host or container
+// mounts it. A copy of it is another place.
+func (p keyPlace) name(ctx context.Context) (string, error) {
+	d, is := p.Place.(*directory)
+	if !is {
+		return p.String(), nil
+	}
+	mark, err := os.Stat(filepath.Join(d.root, keyOwnerKey))
+	if err != nil {
+		return "", err
+	}
+	type naming struct {
+		Name, Root string
+		Inode      uint64 // of its owner's mark
+	}
+	was, now := naming{}, naming{d.String(), d.root, mark.Sys().(*syscall.Stat_t).Ino}
+	if err := load(ctx, p, keyNameKey, &was); err != nil && !destroyed(err) {
+		return "", err
+	}
+	if was.Root == now.Root && was.Inode == now.Inode {
+		return was.Name, nil
+	}
+	return now.Name, save(ctx, p, keyNameKey, now)
+}
 
 // keyFinder returns a function that opens a place's [keyPlace], until that has succeeded.
 func keyFinder(place Place, lent *api.BucketKeys) func(context.Context) (keyPlace, error) {

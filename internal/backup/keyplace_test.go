@@ -2,9 +2,12 @@ package backup
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +17,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/crypt"
+	"paddock/internal/cluster"
 	"paddock/internal/worker/keys"
 )
 
@@ -111,5 +115,61 @@ func TestAShredErasesAKeyThatIsCopiedBesideIt(t *testing.T) {
 	err = raced.keep(t.Context(), keys.Record{Name: name, Shredded: true})
 	if objects, _ := raced.objects(t.Context(), name); err != nil || len(objects) > 0 {
 		t.Errorf("it gave %v, and left %q", err, objects)
+	}
+}
+
+func TestADirectoryOfKeysKeepsItsNameOnAnotherHostButItsCopyDoesNot(t *testing.T) {
+	r, root := newRig(t), filepath.Join(t.TempDir(), "keys")
+	r.must(os.Mkdir(root, 0o700))
+	place, err := OpenPlace(t.Context(), root)
+	r.must(errors.Join(err, save(t.Context(), place, keyOwnerKey, "one")))
+	name := func() string {
+		name, err := keyPlace{place}.name(t.Context())
+		r.must(err)
+		return name
+	}
+	var first map[string]any
+	name()
+	r.must(load(t.Context(), place, keyNameKey, &first))
+	first["Name"] = "another-host:" + root
+	if r.must(save(t.Context(), place, keyNameKey, first)); name() != first["Name"] {
+		t.Errorf("on this host it is called %s", name())
+	}
+	r.must(os.Rename(root, root+".original"))
+	if r.must(os.CopyFS(root, os.DirFS(root+".original"))); name() != place.String() {
+		t.Errorf("its copy is called %s", name())
+	}
+}
+
+func TestNoRunSucceedsWithoutAPlaceForTheClustersKeys(t *testing.T) {
+	r := newRig(t)
+	r.touch("acme")
+	key := keys.Record{Name: keys.NameOf("acme", crypt.KeyID{1}), Shredded: true}
+	r.must(r.storage.Publish(t.Context(), key.Name, key.Head()))
+	r.mustRun()
+	key = keys.Record{Name: keys.NameOf("acme", crypt.KeyID{2}), Wrapped: []byte("wrapped")}
+	r.must(r.storage.Publish(t.Context(), key.Name, key.Head()))
+	if _, err := r.run(); !errors.Is(err, errNoKeyPlace) {
+		t.Errorf("the run gave %v", err)
+	}
+}
+
+func TestARestoredClusterTakesNoInheritedPlaceOfKeysForCurrent(t *testing.T) {
+	r := newRig(t)
+	s, err := Load(t.Context(), r.place, r.mustRun().Snapshot)
+	r.must(err)
+	later := *s
+	later.ID = idAfter(s.ID, s.Time)
+	later.Cluster.Record, _ = json.Marshal(cluster.Record{KeyChanges: cluster.KeyChanges{Count: 9}, KeyBackups: []api.KeyBackup{{Where: "old", Changes: 9}}})
+	r.must(save(t.Context(), r.place, snapshotKey(later.ID), later))
+	view, err := viewOf(t.Context(), r.place, s)
+	r.must(err)
+	var order api.Rebuild
+	var restored cluster.Record
+	r.must((&Restore{Snapshot: s, place: r.place}).complete(t.Context(), view, r.place, &order))
+	r.must(json.Unmarshal(order.Record, &restored))
+	left := cluster.EarlierKey{KeyCount: cluster.KeyCount{Released: true, Changes: restored.KeyChanges.Count + 1}}
+	if got := keys.BackupsUnder(&restored, left); !slices.Equal(got, []string{"old"}) {
+		t.Errorf("a master key that the new cluster leaves is needed by %q", got)
 	}
 }

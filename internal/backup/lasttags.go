@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"paddock/api"
+	"paddock/internal/base/lease"
 	"paddock/internal/base/parallel"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
@@ -150,6 +151,9 @@ func (p *pruning) lastTagIn(ctx context.Context, id string) (string, error) {
 		return "", err
 	}
 	judge := tagJudge{p.place, p.record, p.now}
+	if tag, err := p.unkeptTagIn(ctx, judge, s); tag != "" || err != nil {
+		return tag, err
+	}
 	doubted, err := judge.doubtedTags(s)
 	doubted = slices.DeleteFunc(doubted, func(g cluster.GroupTag) bool {
 		return !s.follows(g) || slices.ContainsFunc(p.spared, func(later cluster.GroupTag) bool { return later.ID == g.ID && slices.Equal(later.Lacking, g.Lacking) })
@@ -193,6 +197,46 @@ func (p *pruning) lastTagIn(ctx context.Context, id string) (string, error) {
 		p.spared = append(p.spared, doubted...)
 	}
 	return *last.Load(), nil
+}
+
+// A tenantTag tells one tenant's tag from all others.
+type tenantTag struct {
+	tenant lease.TenantID
+	tag    cluster.TagID
+}
+
+// unkeptTagIn is [pruning.lastTagIn] for the deleted tenants that the last run couldn't read. The cluster still keeps those,
+// so their deletion gives up no tag.
+func (p *pruning) unkeptTagIn(ctx context.Context, judge tagJudge, s *Snapshot) (last string, _ error) {
+	for _, name := range p.newest.Unkept {
+		copies, err := s.copiesOf(ctx, p.place, name)
+		if err != nil {
+			return "", err
+		}
+		later, err := p.newest.copiesOf(ctx, p.place, name)
+		if err != nil {
+			return "", fmt.Errorf("%w: %s", errNotWhole, err.Error())
+		}
+		for _, was := range copies {
+			keptBy, err := judge.keptIn(s)
+			if err != nil {
+				return "", err
+			}
+			lost, err := keptBy(ctx, was)
+			if err == nil {
+				lost, err = judge.lacking(ctx, was, lost, later...)
+			}
+			if err != nil {
+				return "", err
+			}
+			for _, tag := range lost {
+				if its := (tenantTag{was.head.Tenant, tag.ID}); !slices.Contains(p.unkept, its) {
+					p.unkept, last = append(p.unkept, its), name+api.MomentSeparator+tag.Name
+				}
+			}
+		}
+	}
+	return last, nil
 }
 
 // stillNeeded returns the place's copy of a key that has been shredded, if that opens a tag which storage had lost. The shred

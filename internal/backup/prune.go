@@ -241,6 +241,7 @@ type pruning struct {
 	record  *cluster.Record // see [orders]
 	now     time.Time
 	spared  []cluster.GroupTag // that the record has lost, and for which a snapshot stays
+	unkept  []tenantTag        // that the last run couldn't read, and for which a snapshot or an aside stays
 	Pruned
 
 	mu      sync.Mutex // for needed and blocked, while asides are read

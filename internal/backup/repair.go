@@ -9,6 +9,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
+	"paddock/internal/base/parallel"
 	"paddock/internal/storage/s3"
 )
 
@@ -67,6 +70,25 @@ func ruinedTips(ctx context.Context, place Place, s *Snapshot, present holdings)
 	return found, nil
 }
 
+// loseDamaged reads the parts of some indexes, and takes those that are damaged for lost. No probe shows that.
+func (c *copier) loseDamaged(ctx context.Context, all ...index) error {
+	parts := c.remaining(slices.Concat(all...))
+	damaged, err := parallel.TryMap(ctx, namesAtOnce, parts, func(ctx context.Context, p part) (bool, error) {
+		_, err := p.read(ctx, c.place)
+		if destroyed(err) {
+			c.log.Warn("the place has a damaged part of an index, whose names are copied again", "error", err)
+			return true, nil
+		}
+		return false, err
+	})
+	for i := 0; i < len(damaged) && err == nil; i++ {
+		if damaged[i] {
+			delete(c.present, xxh3.HashString(parts[i].key()))
+		}
+	}
+	return err
+}
+
 // remaining returns an index without the parts that the place has lost, so that their names are copied afresh.
 func (c *copier) remaining(x index) index {
 	return slices.DeleteFunc(slices.Clone(x), func(part part) bool { return c.lost(part.key()) })
@@ -111,6 +133,9 @@ func (f *follower) inheritRemains(ctx context.Context, s *Snapshot, templatesVer
 		return err
 	}
 	defer func() { f.present = nil }() // it lacks what is stored from now on
+	if err := f.loseDamaged(ctx, s.Tenants, s.Templates, s.Kept); err != nil {
+		return err
+	}
 	if s, err = f.salvage(ctx, *s); err != nil {
 		return err
 	}

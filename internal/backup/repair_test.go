@@ -185,3 +185,23 @@ func TestWhileALossIsBeingMendedTheLastWholeSnapshotIsKeptAndOffered(t *testing.
 	}
 	c.must(c.holds(ids[0], c.tenants))
 }
+
+func TestThePartsOfAnIndexThatAreCutShortAreMadeAgain(t *testing.T) {
+	asIfLarge(t)
+	for followers := range 2 {
+		c := newChase(t, 0)
+		c.divide(0)
+		c.touch(someNames(6)...)
+		c.mustRun()
+		for _, key := range c.place.keys(partsFolder) {
+			data, _ := c.place.Get(c.Context(), key)
+			c.place.objects.Store(key, data[:len(data)/2])
+		}
+		if c.divide(followers); followers > 0 {
+			c.catchUp()
+		} else {
+			c.mustRun()
+		}
+		c.must(c.holds("", c.tenants))
+	}
+}

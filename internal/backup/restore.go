@@ -190,7 +190,8 @@ func (r *Restore) complete(ctx context.Context, view *View, keyed Place, order *
 	if later.Encrypts() && !plan.record.Encrypts() { // the restore brings all the keys
 		plan.record.KeyChanges.Note(storage.RecordName)
 	}
-	r.LeftBehind, r.awaitedKeys, plan.record.KeyBackups = plan.leftBehind, plan.record.AwaitedKeys, later.KeyBackups
+	plan.record.InheritKeyBackups(later)
+	r.LeftBehind, r.awaitedKeys = plan.leftBehind, plan.record.AwaitedKeys
 	order.StoredCluster, order.Without = r.Snapshot.Cluster, slices.Concat(order.Without, plan.shredded)
 	order.Record, err = json.Marshal(plan.record)
 	return err

@@ -124,6 +124,8 @@ type rig struct {
 	unreadable, unlisted atomic.Value
 	reads                atomic.Int64
 	follow               atomic.Value // answers a follower's calls
+	listing              atomic.Value // is called with the name after which each page of the tenants begins
+	scans                atomic.Int64 // since that was set
 	ahead                atomic.Int64 // the cluster's clock
 
 	messages atomic.Int64 // see Context
@@ -174,12 +176,20 @@ func (r *rig) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 			list.Names = slices.DeleteFunc(list.Names, func(s api.Stored) bool { return s.Name == r.unlisted.Load() })
 			return list, err
 		})
+	case path[0] == "keys" && req.Method == http.MethodGet:
+		answer, err = r.admin.ListKeys(req.Context(), req.FormValue("tenant"), req.FormValue("after"))
 	case path[0] == "cursor":
 		answer, err = withBody(req, r.admin.SaveCursor)
 	case path[0] != "names":
 	case req.FormValue("of") == "kept":
 		answer, err = r.admin.ListKept(req.Context(), req.FormValue("after"))
 	case len(path) == 1:
+		if before, is := r.listing.Load().(func(string)); is && req.FormValue("of") == "tenants" {
+			if req.FormValue("after") == "" {
+				r.scans.Add(1)
+			}
+			before(req.FormValue("after"))
+		}
 		var list api.StoredList
 		list, err = r.admin.ListStored(req.Context(), req.FormValue("of") == "templates", req.FormValue("after"), 0, req.FormValue("tags") == "true")
 		list.Names = slices.DeleteFunc(list.Names, func(s api.Stored) bool { return s.Name == r.unlisted.Load() })

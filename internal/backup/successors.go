@@ -9,18 +9,39 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"paddock/api"
+	"paddock/internal/base/lease"
 	"paddock/internal/storage/s3"
 )
 
 // A backup takes a deletion as soon as it sees that, but a creation only if it comes to the name afterwards. So a tenant that is
 // forked and then deleted, which is how one is renamed, could be under neither name.
 
-// addSuccessors follows a scan that has met a deletion. It goes over the names again, and adds the tenants that have been created
-// meanwhile. It takes no further deletion, and copies no tenant again.
-func (p *pass) addSuccessors(ctx context.Context, base string) error {
-	if !p.metDeletion {
-		return nil
+// A rescan is a further scan of the same pass. It takes no tombstone, and copies no tenant again.
+type rescan int
+
+const (
+	// A tenant that has taken another's name may be a successor too, so the first rescans take it, and with it a deletion.
+	firstRescan rescan = iota + 1
+	// The last takes only names that the snapshot lacks.
+	lastRescan rescan = 3
+)
+
+// keeps says whether the scan leaves the copy was, which may be none, in place of what it has listed.
+func (n rescan) keeps(was, listed entry) bool {
+	return n > 0 && (!listed.head.Exists() || listed.head.Tenant == was.head.Tenant || n == lastRescan && was.Name != "")
+}
+
+// addSuccessors follows each scan that has taken a deletion with another, which adds the tenants that have been created meanwhile.
+func (p *pass) addSuccessors(ctx context.Context, base string) (err error) {
+	defer func() { p.rescan = 0 }()
+	for p.rescan = firstRescan; p.metDeletion && p.rescan <= lastRescan && err == nil; p.rescan++ {
+		p.metDeletion = false
+		err = p.scanAgain(ctx, base)
 	}
+	return err
+}
+
+func (p *pass) scanAgain(ctx context.Context, base string) error {
 	var changes api.StoredChanges
 	if p.scope.Complete {
 		var err error
@@ -32,8 +53,7 @@ func (p *pass) addSuccessors(ctx context.Context, base string) error {
 	for _, part := range first {
 		p.stored[part.Hash], p.present[xxh3.HashString(part.key())] = part, s3.UnknownSize
 	}
-	p.onlyNew, p.rest, p.next.Tenants = true, first, nil
-	defer func() { p.onlyNew = false }()
+	p.rest, p.next.Tenants = first, nil
 	if changes.Complete {
 		return p.scanChanged(ctx, first, changes.Tenants)
 	}
@@ -41,22 +61,29 @@ func (p *pass) addSuccessors(ctx context.Context, base string) error {
 }
 
 // A Dropped is a tenant that a restore lacks, though it may have been alive at the restore's moment.
-type Dropped struct{ Name, Aside string }
+type Dropped struct {
+	Name, Aside string
+	Replaced    bool // a later tenant has its name
+}
 
-// droppedSince returns those that were set aside after a time, and that the view lacks.
+// droppedSince returns those that were set aside after a time, and that the view lacks, even if another tenant has the name.
 func (v *View) droppedSince(ctx context.Context, until time.Time) (dropped []Dropped, _ error) {
 	asides, unread := Asides(ctx, v.place)
-	seen := map[string]bool{}
+	seen := map[lease.TenantID]bool{}
 	for _, aside := range slices.Backward(asides) {
-		for _, name := range aside.Aside {
-			if aside.Time.Before(until) || seen[name] {
-				continue
-			}
-			seen[name] = true
-			if _, err := v.find(ctx, v.snapshot, name); errors.Is(err, errNotListed) {
-				dropped = append(dropped, Dropped{name, aside.ID})
-			} else if err != nil {
+		if aside.Time.Before(until) {
+			continue
+		}
+		for was, err := range aside.tenants(ctx, v.place) {
+			if err != nil {
 				unread = err
+				break
+			}
+			is, err := v.find(ctx, v.snapshot, was.Name)
+			if err != nil && !errors.Is(err, errNotListed) {
+				unread = err
+			} else if is.head.Tenant != was.head.Tenant && !seen[was.head.Tenant] {
+				dropped, seen[was.head.Tenant] = append(dropped, Dropped{was.Name, aside.ID, err == nil}), true
 			}
 		}
 	}

@@ -1,9 +1,12 @@
 package backup
 
 import (
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
+
+	"paddock/internal/base/lease"
 )
 
 func TestATenantThatIsRenamedDuringARunIsUnderItsNewName(t *testing.T) {
@@ -36,18 +39,52 @@ func TestATenantThatIsRenamedDuringARunIsUnderItsNewName(t *testing.T) {
 
 func TestARestoreNamesTheTenantsThatMayHaveBeenDeletedAfterItsMoment(t *testing.T) {
 	r := newRig(t)
-	r.touch("early", "late", "stays")
+	r.touch("early", "late", "reused", "stays")
 	r.mustRun()
 	r.remove("early")
 	r.mustRun()
 	r.ahead.Add(1e9)
 	r.remove("late")
+	r.remove("reused")
+	r.touch("reused")
 	s, err := Load(t.Context(), r.place, r.mustRun().Snapshot)
 	r.must(err)
 	view, err := viewOf(t.Context(), r.place, s)
 	r.must(err)
 	dropped, err := view.droppedSince(t.Context(), s.Cut().Until)
-	if err != nil || len(dropped) != 1 || dropped[0].Name != "late" {
+	if err != nil || len(dropped) != 2 || dropped[0].Name != "late" || dropped[0].Replaced || dropped[1].Name != "reused" || !dropped[1].Replaced {
 		t.Errorf("it names %v: %v", dropped, err)
+	}
+}
+
+func TestATenantThatIsArchivedDuringAnyScanIsUnderOneOfItsNames(t *testing.T) {
+	for archivings := 1; archivings <= int(lastRescan)+1; archivings++ {
+		r := newRig(t)
+		r.touch("gone", "m1", "m2", "m3", "zeta")
+		r.mustRun()
+		r.remove("gone")
+		var mu sync.Mutex
+		var archived []lease.TenantID
+		r.listing.Store(func(after string) { // between two pages
+			mu.Lock()
+			defer mu.Unlock()
+			if after != "" && after < "zeta" && len(archived) < archivings && r.scans.Load() == int64(len(archived))+1 {
+				r.touch(fmt.Sprint("a", len(archived)))
+				archived = append(archived, r.tenants["zeta"].id)
+				r.remove("zeta")
+				r.touch("zeta")
+			}
+		})
+		s, err := Load(t.Context(), r.place, r.mustRun().Snapshot)
+		r.must(err)
+		zeta, err := s.find(t.Context(), r.place, "zeta")
+		if r.must(err); len(archived) != archivings {
+			t.Fatalf("it was archived %d times, and not %d", len(archived), archivings)
+		}
+		for i, id := range archived {
+			if _, err := s.find(t.Context(), r.place, fmt.Sprint("a", i)); err != nil && zeta.head.Tenant != id {
+				t.Errorf("of %d, archive %d is under neither name: %v", archivings, i, err)
+			}
+		}
 	}
 }

@@ -120,6 +120,16 @@ type KeyNews struct {
 // KeyNews returns what those who have copies of wrapped keys go by.
 func (r *Record) KeyNews() KeyNews { return KeyNews{r.KeyChanges, r.Losses[""]} }
 
+// InheritKeyBackups takes on another cluster's places of keys, which still have them. This cluster's backups don't go there,
+// and their counts say nothing of its changes.
+func (r *Record) InheritKeyBackups(from *Record) {
+	var places []api.KeyBackup
+	for _, b := range from.KeyBackups {
+		places = append(places, api.KeyBackup{Where: b.Where})
+	}
+	r.KeyBackups = places
+}
+
 // sweepAfresh follows whatever may have taken tenants and keys back.
 func (r *Record) sweepAfresh() {
 	r.Encryption = maps.Clone(r.Encryption)

@@ -9,7 +9,7 @@ A continuous backup's tip does the same for as long as the fork takes to copy.
 
 **Cause.** A deletion from after a snapshot's time counted at once, and a creation from after it didn't.
 
-**Fix.** A run that has met any tombstone goes over the names once more, and adds the tenants that have been created meanwhile. It takes no further deletion then.
+**Fix.** A run that has met any tombstone goes over the names once more, and adds the tenants that have been created meanwhile. [A name that is reused meanwhile](second-scan-drops-renamed-tenant.md) brings a further scan.
 That costs a second listing, or a second read of the changed heads. `restore-cluster` also names each tenant that was set aside after the moment that it prints and that it lacks, with the snapshot that has it.
 
 We first meant to keep any tenant that was deleted after the snapshot's time. But a deletion is dated only when the janitor comes, so one from just before a run would have been undone.

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	maxKeyBackups = 16
+	maxKeyBackups = 64
 	keysAtOnce    = 16
 	sampleWait    = 6 * time.Second
 )
@@ -252,7 +252,7 @@ func (t *Tenants) StoredKey(ctx context.Context, name string) (api.Stored, error
 	return api.Stored{Name: name, Head: state.Head.Append(nil)}, err
 }
 
-// NoteKeyBackup records how far a copy of the wrapped keys has come.
+// NoteKeyBackup records how far a copy of the wrapped keys has come. Only the operator can have one forgotten, since any may need a master key.
 func (f *Fleet) NoteKeyBackup(ctx context.Context, note api.KeyBackup) (api.KeyBackup, error) {
 	if note.Where, note.Current = brief(note.Where), false; note.Where == "" || note.EveryS < 0 || note.EveryS > maxTokenLife {
 		return note, api.Errorf(api.BadRequest, "a copy of the keys needs a place, and every_s from 0 to %d", maxTokenLife)
@@ -266,8 +266,11 @@ func (f *Fleet) NoteKeyBackup(ctx context.Context, note api.KeyBackup) (api.KeyB
 		return note, nil
 	}
 	return note, f.update(ctx, func(r *cluster.Record) error {
-		r.KeyBackups = append(slices.DeleteFunc(r.KeyBackups, func(b api.KeyBackup) bool { return b.Where == note.Where }), note)
-		r.KeyBackups = r.KeyBackups[max(len(r.KeyBackups)-maxKeyBackups, 0):]
+		r.KeyBackups = slices.DeleteFunc(r.KeyBackups, func(b api.KeyBackup) bool { return b.Where == note.Where })
+		if len(r.KeyBackups) >= maxKeyBackups {
+			return api.Errorf(api.Conflict, "the cluster knows %d places of keys, and takes no more: `paddock status` lists them, and `paddock backup forget-keys` drops one that you have deleted", len(r.KeyBackups))
+		}
+		r.KeyBackups = append(r.KeyBackups, note)
 		return nil
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -170,4 +171,21 @@ func TestAGroupStopsAskingForAMasterKeyThatTheCountHasReleased(t *testing.T) {
 			t.Errorf("released: %v, but %+v", released, d)
 		}
 	}
+}
+
+func TestTheClusterForgetsNoPlaceOfKeysByItself(t *testing.T) {
+	tenants, must := keyedTenants(t, memory.New())
+	note := func(i int, changes uint64) error {
+		_, err := tenants.Fleet.NoteKeyBackup(t.Context(), api.KeyBackup{Where: "/keys/" + strconv.Itoa(i), Changes: changes})
+		return err
+	}
+	for i := range maxKeyBackups {
+		must(note(i, 0))
+	}
+	if err := note(maxKeyBackups, 0); api.CodeOf(err) != api.Conflict || tenants.Record().KeyBackups[0].Where != "/keys/0" {
+		t.Fatalf("one more gave %v, and the first is %+v", err, tenants.Record().KeyBackups[0])
+	}
+	must(note(1, 1))
+	_, err := tenants.Fleet.ForgetKeyBackup(t.Context(), api.KeyBackup{Where: "/keys/0"})
+	must(errors.Join(err, note(maxKeyBackups, 0)))
 }
