@@ -5,11 +5,14 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"paddock/api"
 	"paddock/internal/deploy/devcluster"
@@ -17,20 +20,27 @@ import (
 )
 
 // A tag that a backup has had can be read from the place until a purge names it, and a hold lasts until it is lifted. That holds whatever
-// old copy of storage comes back, and however often the cluster is restored.
+// old copy of storage comes back, however often the cluster is restored or a backup is killed, and though every master key is destroyed
+// that the status calls free.
 func TestRandomHistoriesThatGoBack(t *testing.T) {
 	devtest.Long(t)
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Workers: 2, Coordinators: 1})
 	h := &backHistory{site: s, place: t.TempDir(), random: rand.New(rand.NewPCG(*tagSeed, 2)), made: map[string]string{}, promised: map[string]string{}, held: map[string]bool{}}
+	h.keys = t.TempDir()
+	h.newMaster()
 	h.terminal().Prints("", "retention 1s --yes")
-	steps := []func(string){h.write, h.tag, h.tag, h.tag, h.tagGroup, h.delete, h.delete, h.purge, h.hold, h.backUp}
+	steps := []func(string){h.write, h.tag, h.tag, h.tag, h.tagGroup, h.delete, h.delete, h.purge, h.hold, h.backUp, h.tagEndless, h.tagGroupEndless, h.killBackup}
 	for step := range *tagSteps / 2 {
 		tenant := string(rune('a' + h.random.IntN(3)))
 		if !h.lives(tenant) {
 			h.sql(h.create(tenant, ""), "CREATE TABLE t AS SELECT 0 n").gives("")
 		}
+		if step%30 == 9 { // which only the record has, and the next step takes back
+			h.tagGroupEndless(tenant)
+		}
 		steps[h.random.IntN(len(steps))](tenant)
+		h.destroyFree()
 		switch step % 30 { // so that each history has what was made after a copy, and what was deleted before a restore
 		case 2, 14:
 			h.copyOrGoBack()
@@ -38,6 +48,8 @@ func TestRandomHistoriesThatGoBack(t *testing.T) {
 			h.backUp("")
 			h.copyOrGoBack()
 			h.backUp("")
+		case 0, 12, 24:
+			h.rotate()
 		case 29:
 			h.restore()
 		}
@@ -47,9 +59,9 @@ func TestRandomHistoriesThatGoBack(t *testing.T) {
 
 type backHistory struct {
 	site
-	place  string
-	random *rand.Rand
-	goBack func() // if there is a copy of storage
+	place, keys string
+	random      *rand.Rand
+	goBack      func() // if there is a copy of storage
 
 	made, promised map[string]string // the row of each TENANT@TAG that the cluster has, and that a backup has had
 	held           map[string]bool
@@ -80,11 +92,71 @@ func (h *backHistory) tagGroup(tenant string) {
 	h.made[tenant+"@"+name] = fmt.Sprint(h.count)
 }
 
+func (h *backHistory) tagEndless(tenant string) {
+	h.write(tenant)
+	name := fmt.Sprint("endless-own-", h.count)
+	h.terminal().Prints("", "tag create --tenant", tenant, name)
+	h.made[tenant+"@"+name] = fmt.Sprint(h.count)
+}
+
+// tagGroupEndless leaves it pending.
+func (h *backHistory) tagGroupEndless(tenant string) {
+	h.write(tenant)
+	name := fmt.Sprint("endless-group-", h.count)
+	h.terminal().Prints("", "tag create --group default", name)
+	h.made[tenant+"@"+name] = fmt.Sprint(h.count)
+}
+
+// giveUp ends the promises of the tags whose names start so.
+func (h *backHistory) giveUp(prefix string) {
+	for _, promises := range []map[string]string{h.made, h.promised} {
+		maps.DeleteFunc(promises, func(name, _ string) bool { return strings.HasPrefix(name, prefix) })
+	}
+}
+
+func (h *backHistory) newMaster() {
+	master, _ := vaultSite{site: h.site}.masterFile()
+	h.terminal().Prints("", "group encrypt default --kms", master)
+}
+
+// rotate gives the count some time. Keys that only the backup has may keep an earlier master key in use for good.
+func (h *backHistory) rotate() {
+	h.newMaster()
+	for range 3 {
+		time.Sleep(2 * time.Second)
+		h.terminal().Prints("", "backup run --keys", h.keys, h.place)
+	}
+	h.destroyFree()
+	h.backUp("")
+}
+
+// destroyFree waits while there is a copy of storage, which the status can't know of.
+func (h *backHistory) destroyFree() {
+	for _, key := range bodyOf[api.Status](h.admin("GET /v1/status", "")).EarlierKeys {
+		if key.Free && h.goBack == nil && os.Remove(strings.TrimPrefix(key.KMS, "file://")) == nil {
+			h.t.Log("destroyed", key.KMS)
+		}
+	}
+}
+
+// killBackup cuts a run and a prune short, while the tenant commits.
+func (h *backHistory) killBackup(tenant string) {
+	for _, args := range [][]string{{"run", "--keys", h.keys}, {"prune", "--keep-days", "0"}} {
+		cmd := exec.CommandContext(h.t.Context(), devtest.Binary(h.t), slices.Concat([]string{"backup"}, args, []string{h.place})...)
+		cmd.Env = append(os.Environ(), h.terminal().Env...)
+		h.must(cmd.Start())
+		h.write(tenant)
+		time.Sleep(time.Duration(h.random.IntN(200)) * time.Millisecond)
+		_, _ = cmd.Process.Kill(), cmd.Wait() // it may have ended
+	}
+}
+
 func (h *backHistory) delete(tenant string) {
 	if h.held[tenant] {
 		h.terminal().Fails("legal hold", "tenant delete", tenant)
 	} else {
 		h.terminal().Prints("", "tenant delete", tenant)
+		h.giveUp(tenant + "@endless-own-")
 	}
 }
 
@@ -93,6 +165,7 @@ func (h *backHistory) purge(tenant string) {
 		h.terminal().Fails("legal hold", "tenant delete --purge", tenant)
 		return
 	}
+	h.giveUp(tenant + "@endless-")
 	named := []string{"none"}
 	for _, tag := range bodyOf[api.TagList](h.admin("GET /v1/tenants/"+tenant+"/tags", "")).Tags {
 		named = append(named, tag.Name)
@@ -134,7 +207,7 @@ func (h *backHistory) copyOrGoBack() {
 
 func (h *backHistory) backUp(string) {
 	cli, file := h.terminal(), filepath.Join(h.t.TempDir(), "copy.db")
-	cli.Prints("", "backup run", h.place)
+	cli.Prints("", "backup run --keys", h.keys, h.place)
 	maps.Copy(h.promised, h.made)
 	if said, err := h.tryBackup("prune", "--keep-days", "0", h.place); err != nil && len(h.held) == 0 {
 		h.t.Fatal(err, said)
@@ -160,5 +233,8 @@ func (h *backHistory) restore() {
 	for name, want := range h.made {
 		h.sqlAt(h.AdminToken, name, "SELECT n FROM t").gives(want)
 	}
-	h.place, h.promised, h.goBack = h.t.TempDir(), map[string]string{}, nil
+	for _, old := range bodyOf[api.Status](h.admin("GET /v1/status", "")).KeyBackups {
+		h.terminal().Prints("", "backup forget-keys", old.Where)
+	}
+	h.place, h.keys, h.promised, h.goBack = h.t.TempDir(), h.t.TempDir(), map[string]string{}, nil
 }

@@ -38,6 +38,7 @@ Asking the cluster about each deleted tenant that left the listing took 7 heads 
 The first test of damage showed none, since the janitor made the record anew from the tombstone.
 The unconfirmed record was at first a problem in the status. A roll waits for every problem to clear, so a cluster that was restored years ago would have stalled. It is now a hint.
 `TestRandomHistoriesThatGoBack` at first passed on 0.6.0, since it seldom drew a tag and a backup between a copy and its return. With those at fixed steps it fails there for each of three seeds.
+It then still missed that a prune took a group's tag with no end, since all its tags had ten years. It now draws those too, kills runs and prunes, and destroys each master key that the status calls free. It doesn't yet damage records or restore earlier snapshots.
 
 ## What remains
 

@@ -2,6 +2,8 @@
 
 from rig import Verdict, World, until
 
+SYMPTOM = r"gives 404 .*acme has no tag closed"
+
 
 def check(w: World) -> Verdict:
     cluster = w.cluster()
