@@ -31,6 +31,11 @@ func (g *Guard) Client() *Client {
 	return g.client
 }
 
+// ForgetsFailure says whether the client would go on outside its transaction if this request of the call failed.
+func (g *Guard) ForgetsFailure(r *sqlcall.Request) bool {
+	return g.client != nil && g.client.forgets != nil && g.client.forgets(r)
+}
+
 // A Statement is what a guard needs to know of one.
 type Statement struct {
 	SQL        []byte

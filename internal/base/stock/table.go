@@ -23,10 +23,10 @@ type Client struct {
 	// OmitsRollback says that the request is the BEGIN with which it goes on after a failed COMMIT. That counts as the
 	// ROLLBACK which it never sends. Other clients do send one, which on a shared stream might end the new transaction.
 	OmitsRollback bool
-	// ForgetsFailedCommit says that the request is its COMMIT. If that fails, it goes on as if the transaction had ended.
-	ForgetsFailedCommit bool
 
 	sends func(*sqlcall.Call) bool
+	// forgets knows its COMMIT. If that fails, it goes on as if the transaction had ended.
+	forgets func(*sqlcall.Request) bool
 	// check returns the refusal of a statement that would otherwise run.
 	check func(*Guard, Statement) error
 	// The rules for all of its SQL, for a foreign key's action in a write batch, and for integers beyond a float's precision.
@@ -43,8 +43,8 @@ var table = []*Client{
 	},
 	{Package: "libsql-client-go", sends: likePartOfGoScript, IgnoresFailedSteps: true},
 	{Package: "dbeaver-jdbc-libsql", sends: likeDBeaver, everything: dbeaver},
-	{Package: "knex", sends: likeKnex("BEGIN;"), OmitsRollback: true},
-	{Package: "knex", sends: likeKnex("COMMIT;"), ForgetsFailedCommit: true},
+	{Package: "knex", sends: likeKnexsBegin, OmitsRollback: true},
+	{Package: "knex", sends: hasKnexsCommit, forgets: isKnexsCommit},
 }
 
 var unknown = new(Client)
@@ -212,9 +212,24 @@ func likePartOfGoScript(c *sqlcall.Call) bool {
 // likeDBeaver goes by the call alone, since that driver's User-Agent is the application's to choose.
 func likeDBeaver(c *sqlcall.Call) bool { return c.Traits&sqlcall.FromStatements != 0 }
 
-// likeKnex knows a statement of Knex's own by its semicolon.
-func likeKnex(sql string) func(*sqlcall.Call) bool {
-	return func(c *sqlcall.Call) bool {
-		return len(c.Requests) == 1 && c.Requests[0].Type == sqlcall.Execute && string(c.Requests[0].Steps[0].SQL.Text) == sql
+// isKnexs knows a statement of Knex's own by its semicolon.
+func isKnexs(r *sqlcall.Request, sql string) bool {
+	return r.Type == sqlcall.Execute && string(r.Steps[0].SQL.Text) == sql
+}
+
+func isKnexsCommit(r *sqlcall.Request) bool { return isKnexs(r, "COMMIT;") }
+
+// likeKnexsBegin lifts a refusal, and so takes only a lone request.
+func likeKnexsBegin(c *sqlcall.Call) bool {
+	return len(c.Requests) == 1 && isKnexs(&c.Requests[0], "BEGIN;")
+}
+
+// hasKnexsCommit looks at each request, since a stream joins those that have queued into one call.
+func hasKnexsCommit(c *sqlcall.Call) bool {
+	for i := range c.Requests {
+		if isKnexsCommit(&c.Requests[i]) {
+			return true
+		}
 	}
+	return false
 }

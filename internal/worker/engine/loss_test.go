@@ -130,6 +130,10 @@ func TestKnexsLaterWritesJoinNoTransactionWhoseCommitFailed(t *testing.T) {
 	s.script("BEGIN; INSERT INTO c VALUES (1)").want("COMMIT;", "SQLITE_CONSTRAINT")
 	s.want("INSERT INTO p VALUES (7)", "STREAM_EXPIRED")
 	s.want("BEGIN;", "")
+	joined := s.send(execute("SELECT * FROM absent"), execute("INSERT INTO c VALUES (1)"), execute("COMMIT;"), execute("INSERT INTO p VALUES (8)"))
+	equal(t, joined[2].String()+" "+joined[3].String(), "SQLITE_CONSTRAINT STREAM_EXPIRED")
+	s.want("INSERT INTO p VALUES (9)", "STREAM_EXPIRED")
+	s.want("BEGIN;", "")
 	s.script("INSERT INTO c VALUES (2)").want("COMMIT", "SQLITE_CONSTRAINT") // any other client may mend it
 	s.script("INSERT INTO p VALUES (2); COMMIT").want("SELECT * FROM p, c", "2,2")
 }

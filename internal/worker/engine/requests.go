@@ -113,7 +113,7 @@ func (p *pipeline) steps(index int, req *sqlcall.Request) error {
 		} else if own := p.out.ownFailure(err); own != nil {
 			outcome = sqlcall.Failed
 			p.out.answer.FailStep(own)
-			if p.guard.stock.Client().ForgetsFailedCommit && p.exec.open() { // its later writes would join the transaction, and never commit
+			if p.guard.stock.ForgetsFailure(req) && p.exec.open() { // its later writes would join the transaction, and never commit
 				p.exec.loseTransaction(txn.ByMissedCommit)
 				p.exec.concluded = true
 			}
