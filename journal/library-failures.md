@@ -20,6 +20,9 @@ The library used to read its state from the baton, and pass on whatever the serv
 
 Wrong guesses: that a lost transaction's baton always begins with `!`, which only one that answers in the writer's place sets; and that JDBC sends its `begin immediate;` through `sqlite3_exec`. The new test found the second.
 
+Two versions of `engine_for` tried to cope with a `BEGIN IMMEDIATE` that fails, and each let part of a transaction commit. So the rule is now that what a framework sends to set up or clean up can't fail, and the next statement fails in its place.
+That covers a plain `BEGIN`, even on a connection that has ended, a `ROLLBACK` on one that hasn't, and the PRAGMAs that restore foreign keys. A program that wants the write turn from such a `BEGIN` declares that, with `begin=immediate`.
+
 ## Columns
 
 `sqlite3_column_count` can't fail, and Ruby's driver and Java's remember what it says. Only a failed prepare keeps such a statement out of their caches.

@@ -69,6 +69,10 @@ static bool set_option(struct name *n, bool *tls, const char *key, const char *v
         n->read_only = strcmp(value, "ro") == 0;
         return n->read_only || strcmp(value, "rw") == 0 || strcmp(value, "rwc") == 0;
     }
+    if (strcmp(key, "begin") == 0) {
+        n->immediate = strcmp(value, "immediate") == 0;
+        return n->immediate || strcmp(value, "deferred") == 0;
+    }
     if (strcmp(key, "request_timeout") == 0) {
         n->timeout_s = made_of(value, DIGITS) ? strtol(value, NULL, 10) : 0;
         return n->timeout_s > 0 && n->timeout_s <= MAX_TIMEOUT_S;
@@ -87,8 +91,8 @@ static int parse_options(struct name *n, bool *tls, char *options, struct failur
         if (!known) {
             return fail(f, SQLITE_CANTOPEN,
                         "paddock: the option \"%.16s\" is unknown or has a wrong value. There are "
-                        "token, tls=0|1, ca_file, mode=ro|rw, request_timeout "
-                        "and server_functions",
+                        "token, tls=0|1, ca_file, mode=ro|rw, begin=deferred|immediate, "
+                        "request_timeout and server_functions",
                         key);
         }
     }

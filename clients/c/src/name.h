@@ -13,6 +13,7 @@ struct name {
     char *token, *ca_file, *server_functions;
     long timeout_s;
     bool read_only;
+    bool immediate; // a plain BEGIN stands for BEGIN IMMEDIATE
 };
 
 // Returns what follows "paddock:" in a name that is meant for Paddock, and otherwise NULL. Since

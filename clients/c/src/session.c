@@ -197,21 +197,36 @@ static struct verdict exchange(struct session *s, const struct request *r, int p
     return v;
 }
 
-// Ends, at the server, a transaction that the program has left. Nothing else is sent until it has.
-static struct verdict catch_up(struct session *s, int patience_ms, struct failure *f) {
-    if (s->transaction.phase > PHASE_PENDING || !is_inside(s->baton))
-        return (struct verdict){.answered = true};
-    struct request r = {.type = REQUEST_RUN, .sql = "ROLLBACK", .kind = SQL_OTHER};
+static struct verdict send_owed(struct session *s, const char *sql, int patience_ms,
+                                struct failure *f) {
+    struct request r = {.type = REQUEST_RUN, .sql = sql, .kind = SQL_OTHER};
     struct answer a = {0};
     struct verdict v = exchange(s, &r, patience_ms, &a, f);
     answer_free(&a);
     if (!s->baton) {
         end(s, "the server has lost its session");
         fail(f, s->ended.code, "%s", s->ended.message);
-    } else if (!is_inside(s->baton)) {
-        failure_clear(f);
-    } else if (!f->code) {
-        fail(f, SQLITE_IOERR, "paddock: the server hasn't rolled back the last transaction");
+    }
+    return v;
+}
+
+// Tells the server what the program counts as done: that its transaction has ended, and that
+// foreign keys are on. Nothing else is sent until then.
+static struct verdict catch_up(struct session *s, int patience_ms, struct failure *f) {
+    if (s->transaction.phase > PHASE_PENDING) return (struct verdict){.answered = true};
+    struct verdict v = {0};
+    failure_clear(f);
+    if (is_inside(s->baton)) {
+        v = send_owed(s, "ROLLBACK", patience_ms, f);
+        if (s->baton && !is_inside(s->baton)) {
+            failure_clear(f);
+        } else if (!f->code) {
+            fail(f, SQLITE_IOERR, "paddock: the server hasn't rolled back the last transaction");
+        }
+    }
+    if (s->owes_keys && !f->code) {
+        v = send_owed(s, "PRAGMA foreign_keys=ON", patience_ms, f);
+        s->owes_keys = f->code != SQLITE_OK;
     }
     return (struct verdict){.answered = !f->code, .retry = v.retry};
 }
@@ -250,8 +265,11 @@ static void report_loss(struct session *s, struct verdict v, struct failure *f) 
 
 static bool may_commit(const struct session *s, const struct request *r, const struct control *c) {
     if (s->transaction.phase) return transaction_commits(&s->transaction, c);
-    return r->type == REQUEST_RUN && !c->verb &&
-           (r->kind == SQL_CHANGE || r->kind == SQL_DEFINE || r->kind == SQL_OTHER);
+    if (r->type != REQUEST_RUN || c->verb) return false;
+    struct scanner sql = {r->sql, strlen(r->sql)};
+    struct pragma p = sql_pragma(sql);
+    bool only_asks = p.name.size && !p.value.size;
+    return sql_writes(sql, r->kind) || (r->kind == SQL_OTHER && !only_asks);
 }
 
 // A writer's baton doesn't say that its transaction is lost. Only a broken foreign key leaves one
@@ -302,7 +320,8 @@ static int run(struct session *s, const struct request *r, const struct control 
     bool takes_turn = t->begin && strcmp(t->begin, "BEGIN") != 0;
     bool writes = takes_turn || sql_writes(sql, r->kind);
     bool needs_turn = writes || (t->wrote && transaction_commits(t, c));
-    int rc = needs_turn ? turn_await(&s->turn, &s->http, c->verb == VERB_BEGIN) : SQLITE_OK;
+    bool begins = takes_turn || c->verb == VERB_BEGIN;
+    int rc = needs_turn ? turn_await(&s->turn, &s->http, begins) : SQLITE_OK;
     if (rc) {
         fail(f, rc, "%s", sqlite3_errstr(rc));
         if (t->wrote || takes_turn) settle(s, r, c, (struct verdict){0}, f);
@@ -336,9 +355,10 @@ static int run(struct session *s, const struct request *r, const struct control 
 
 // JDBC's driver begins the next transaction inside commit(), in just these words. If that could
 // fail, it would report the commit as failed, and go on with no transaction.
-static struct control control_of(const struct request *r) {
+static struct control control_of(const struct session *s, const struct request *r) {
     if (r->type != REQUEST_RUN) return (struct control){0};
     struct control c = sql_control((struct scanner){r->sql, strlen(r->sql)});
+    if (c.postponed && s->http.name->immediate) c.postponed = "BEGIN IMMEDIATE";
     bool immediate = strcmp(r->sql, "begin immediate;") == 0;
     if ((immediate || strcmp(r->sql, "begin exclusive;") == 0) &&
         dlsym(RTLD_DEFAULT, "JNI_GetCreatedJavaVMs"))
@@ -346,17 +366,36 @@ static struct control control_of(const struct request *r) {
     return c;
 }
 
+// Frameworks do this as they clean up after a failure, and never again. If it could fail too,
+// they would go on with keys off.
+static int restore_keys(struct session *s, struct scanner sql, struct failure *f) {
+    if (token_names(sql_pragma(sql).name, "foreign_keys")) {
+        s->owes_keys = true;
+        catch_up(s, PATIENCE_MS, f);
+        failure_clear(f);
+    } else {
+        s->defers_keys = false;
+    }
+    return SQLITE_OK;
+}
+
 // A ROLLBACK doesn't fail for want of a server, since its error would replace the one that the
-// program must act on.
+// program must act on. A postponed BEGIN doesn't fail even once the session has ended, since the
+// program might run the rest of its transaction on another connection.
 static int serve(struct session *s, const struct request *r, struct answer *a, struct failure *f) {
     struct transaction *t = &s->transaction;
-    struct control c = control_of(r);
+    struct control c = control_of(s, r);
+    struct scanner sql = {r->sql, strlen(r->sql)};
+    bool restores = r->type == REQUEST_RUN && sql_restores_keys(sql);
     bool in_doubt = s->in_doubt, was_open = t->phase == PHASE_OPEN;
     s->in_doubt = false;
+    if (s->ended.code && (c.postponed || restores)) return SQLITE_OK;
     if (s->ended.code && !transaction_passes_over(t, &c)) {
         return fail(f, s->ended.code, "%s",
                     in_doubt && c.verb == VERB_ROLLBACK ? unknown : s->ended.message);
     }
+    if (restores && s->baton && (!t->phase || t->phase == PHASE_REFUSED))
+        return restore_keys(s, sql, f);
     switch (transaction_admit(t, &c)) {
     case ADMIT_FAIL: return fail(f, t->loss.code, "%s", t->loss.message);
     case ADMIT_SEND: return r->type == REQUEST_RUN ? run(s, r, &c, a, f) : deliver(s, r, &c, a, f);
@@ -380,6 +419,12 @@ int session_send(struct session *s, const struct request *r, struct answer *a, s
 
 void session_close(struct session *s) {
     leave_parent(s);
+    transaction_end(&s->transaction);
+    if (s->owes_keys && !s->ended.code) { // or the tenant would go on refusing cascades
+        struct failure ignored = {0};
+        catch_up(s, 0, &ignored);
+        failure_clear(&ignored);
+    }
     struct post p;
     yajl_gen body =
         is_held(s->baton) ? make_post(s, &(struct request){.type = REQUEST_CLOSE}, &p) : NULL;
@@ -391,7 +436,6 @@ void session_close(struct session *s) {
     }
     http_close(&s->http);
     turn_note(&s->turn, NULL);
-    transaction_end(&s->transaction);
     failure_clear(&s->ended);
     free(s->baton);
 }

@@ -13,6 +13,7 @@ struct session {
     struct transaction transaction;
     struct turn turn;
     bool defers_keys;     // the program has asked for that, for the transaction that comes next
+    bool owes_keys;       // it has turned foreign keys on, and the server is yet to hear of that
     bool in_doubt;        // the last statement got OUTCOME_UNKNOWN
     struct failure ended; // what every later request gets
     unsigned forks;       // tells the process that last used it from that one's children

@@ -196,6 +196,7 @@ enum sql_kind sql_classify(struct scanner s) {
 }
 
 bool sql_may_give_rows(struct scanner s, enum sql_kind kind) {
+    if (sql_restores_keys(s)) return false;
     struct token t = first_token(&s);
     if (kind == SQL_CHANGE) {
         while (t.type != TOKEN_END && !token_is(t, "returning")) t = sql_next(&s);
@@ -246,6 +247,12 @@ struct pragma sql_pragma(struct scanner s) {
     if (IS_ANY(t, "=", "(")) p.value = sql_next(&s);
     if (token_is(p.value, "+")) p.value = sql_next(&s);
     return p;
+}
+
+bool sql_restores_keys(struct scanner s) {
+    struct pragma p = sql_pragma(s);
+    return p.value.size &&
+           token_names(p.name, token_is_on(p.value) ? "foreign_keys" : "defer_foreign_keys");
 }
 
 bool sql_writes(struct scanner s, enum sql_kind kind) {

@@ -82,6 +82,9 @@ struct pragma {
 
 struct pragma sql_pragma(struct scanner s);
 
+// Says whether the statement turns foreign keys on, or stops deferring them.
+bool sql_restores_keys(struct scanner s);
+
 // Says whether the statement needs the write turn.
 bool sql_writes(struct scanner s, enum sql_kind kind);
 

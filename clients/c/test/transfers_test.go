@@ -187,7 +187,7 @@ func (a *application) transfer(style string) (said string, entries int) {
 var (
 	// A transaction that has begun is said to be lost. Until then, the error is the refusal itself.
 	unapplied = regexp.MustCompile(`STREAM_EXPIRED|UNAUTHORIZED|not Paddock's`)
-	mayCommit = regexp.MustCompile(`(?i)"sql":"(commit|release)`)
+	mayCommit = regexp.MustCompile(`(?i)"sql":"(commit|release|pragma (defer_)?foreign_keys =)`)
 )
 
 // agrees says whether a transfer has left what the application was told.
@@ -258,6 +258,9 @@ func TestEachFrameworkBearsAFaultAtEachRequest(t *testing.T) {
 		"SQLAlchemy's start": func(r *rig) []string {
 			return []string{"POOLED=1", "FRESH=1", r.setUpSQLAlchemy(), "with_sqlalchemy.py"}
 		},
+		"SQLAlchemy's first write": func(r *rig) []string {
+			return []string{"BLIND=1", r.setUpSQLAlchemy(), "with_sqlalchemy.py"}
+		},
 		"Django":              func(r *rig) []string { return []string{r.setUpDjango(), "with_django.py"} },
 		"Eloquent":            func(r *rig) []string { return []string{r.setUpEloquent(), "with_eloquent.php"} },
 		"Active Record":       func(r *rig) []string { return []string{r.setUpActiveRecord(), "with_active_record.rb"} },
@@ -270,6 +273,31 @@ func TestEachFrameworkBearsAFaultAtEachRequest(t *testing.T) {
 			r.sabotage().failEachRequest(styles, "env", command(r)...)
 		})
 	}
+}
+
+// The style "unkeyed" is a migration that turns foreign keys off around its transaction. An abandoned transfer checks that they are on.
+func TestAMigrationLeavesKeysOnAfterAFaultAtEachRequest(t *testing.T) {
+	for file, setUp := range map[string]func(*rig) string{"with_eloquent.php": (*rig).setUpEloquent, "with_active_record.rb": (*rig).setUpActiveRecord} {
+		t.Run(file, func(t *testing.T) {
+			r := newLendingRig(t)
+			r.sabotage().failEachRequest([]string{"unkeyed"}, setUp(r), file)
+		})
+	}
+}
+
+func TestOnAConnectionThatHasEndedTheStatementAfterABeginFails(t *testing.T) {
+	r := newRig(t)
+	need(t, "/usr/bin/python3", "-c", "import sqlite3")
+	r.sabotage().arm(&mishap{strike: func(_ *rig, w http.ResponseWriter, _ *http.Request, _ int, _ http.HandlerFunc) { giveUp(w) }}, 0)
+	matches(t, output(t, r.command("/usr/bin/python3", "-c", `import os, sqlite3
+db = sqlite3.connect(os.environ["NAME"], isolation_level=None)
+for sql in "DELETE FROM accounts", "PRAGMA foreign_keys=ON", "BEGIN", "DELETE FROM accounts", "COMMIT":
+    try:
+        db.execute(sql)
+        print("ok")
+    except sqlite3.Error as error:
+        print(error)`)), `^OUTCOME_UNKNOWN.*\nok\nok\n.*has ended.*\n.*has ended.*$`)
+	r.want("SELECT count(*) FROM accounts", "2")
 }
 
 func TestATransactionCanBeginAfterAConflict(t *testing.T) {

@@ -11,7 +11,9 @@ $stdin.each_line do |line|
   number, style = line.split
   with_tenant("acme") do
     Account.connection.clear_cache! # so that the query is prepared again, and then kept
-    Entry.transaction do
+    db = Entry.connection
+    abort("keys are off") if style == "abandoned" && db.select_value("PRAGMA foreign_keys") != 1
+    transfer = proc do
       2.times { Account.find(1).id == 1 or abort("an empty record") } unless style == "unread"
       { 1 => -number.to_i, 2 => number.to_i }.each do |account, cents|
         with_tenant("acme") do
@@ -22,6 +24,7 @@ $stdin.each_line do |line|
       end
       raise Abandoned, "abandoned" if style == "abandoned"
     end
+    style == "unkeyed" ? db.disable_referential_integrity { Entry.transaction(&transfer) } : Entry.transaction(&transfer)
   end
   puts "ok"
 rescue ActiveRecord::StatementInvalid, Abandoned => e

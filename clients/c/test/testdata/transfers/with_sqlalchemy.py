@@ -26,9 +26,11 @@ def transaction():  # which begins by itself
 serve(
     transaction,
     db.begin_nested,
-    lambda: db.execute(text("SELECT * FROM accounts WHERE id = :id"), {"id": 1}).all(),
+    lambda: os.environ.get("BLIND") or db.execute(text("SELECT * FROM accounts WHERE id = :id"), {"id": 1}).all(),
     lambda n, account, cents: db.execute(
-        text("INSERT INTO entries(transfer, account_id, cents) VALUES (:n, :account, :cents)"), {"n": n, "account": account, "cents": cents}
+        # Python begins no transaction of its own for this.
+        text("WITH e AS (SELECT :n, :account, :cents) INSERT INTO entries(transfer, account_id, cents) SELECT * FROM e"),
+        {"n": n, "account": account, "cents": cents},
     ),
     exc.DBAPIError,
 )
