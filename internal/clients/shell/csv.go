@@ -27,12 +27,17 @@ func csvField(v any) string {
 var (
 	formula        = regexp.MustCompile(`^\s*[-+=@]|^[\t\r]`)
 	negativeNumber = regexp.MustCompile(`^-\d+(\.\d+)?$`)
+	// A spreadsheet that splits at semicolons or tabs takes no quote after a comma for a field's start. So to it these begin cells.
+	innerFormula = regexp.MustCompile(`([;\t\r\n])([ \f"]*[-+=@])`)
 )
 
 // spreadsheetField puts an apostrophe before text that would be run as a formula.
 func spreadsheetField(v any) string {
-	if s, is := v.(string); is && formula.MatchString(s) && !negativeNumber.MatchString(s) {
-		v = "'" + s
+	if s, is := v.(string); is {
+		if formula.MatchString(s) && !negativeNumber.MatchString(s) {
+			s = "'" + s
+		}
+		v = innerFormula.ReplaceAllString(s, "$1'$2")
 	}
 	return csvField(v)
 }

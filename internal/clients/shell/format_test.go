@@ -2,6 +2,7 @@ package shell
 
 import (
 	"cmp"
+	"encoding/csv"
 	"slices"
 	"strings"
 	"testing"
@@ -23,6 +24,22 @@ func TestCSVForASpreadsheetHasNoFormula(t *testing.T) {
 	err := cmp.Or(formats["csv"](&out, result, true), formats["csv"](&out, client.Result{Columns: []string{"b"}}, false))
 	if want := "\ufeff'=a\r\n'=1+1,\"' @a,\",'+49,'-1-1,-12.50,-2,a=b,é\r\nb\r\n"; err != nil || out.String() != want {
 		t.Errorf("got %q, %v", &out, err)
+	}
+}
+
+func TestNoSeparatorSplitsAFormulaOutOfAText(t *testing.T) {
+	for _, value := range []string{"x;=1+1;", "x\t+1+1\t", "x\n@a\n", "x\r\n-1-1", "x;; =1", `x;"=1&";`} {
+		for _, separator := range ",;\t" {
+			reader := csv.NewReader(strings.NewReader("1," + spreadsheetField(value)))
+			reader.Comma, reader.LazyQuotes, reader.FieldsPerRecord = separator, true, -1
+			records, err := reader.ReadAll()
+			if all := slices.Concat(records...); err != nil || slices.ContainsFunc(all, func(cell string) bool { return formula.MatchString(strings.TrimLeft(cell, `"`)) }) {
+				t.Errorf("split at %q, %q gives %q, %v", separator, value, all, err)
+			}
+		}
+		if NewRows(new(strings.Builder), EitherCSV).Row([]any{1, value}) == nil {
+			t.Errorf("%q passes with no mode", value)
+		}
 	}
 }
 
