@@ -8,6 +8,6 @@ Severity: loss
 
 **Cause** Such a `COMMIT` leaves its transaction open, as in SQLite. Knex sends no `ROLLBACK`, and uses the connection again.
 
-**Fix** If a lone `COMMIT;` with its semicolon fails, as Knex sends it, the transaction is lost. Knex's later calls then [fail until its next transaction](knex-stays-in-transaction-after-failed-commit.md). The cost is that another client which sends just that can't mend its rows and commit again. It can if it leaves out the semicolon, or names itself.
+**Fix** If a `COMMIT;` with its semicolon fails, as Knex sends it, the transaction is lost. Knex's later calls then [fail until its next transaction](knex-stays-in-transaction-after-failed-commit.md). The cost is that another client which sends just that can't mend its rows and commit again. It can if it leaves out the semicolon, or names itself.
 
 **Test** `TestKnexsLaterWritesJoinNoTransactionWhoseCommitFailed`.
