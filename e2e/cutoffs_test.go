@@ -60,6 +60,18 @@ func TestAWritersWrongClockMovesNoCutoff(t *testing.T) {
 func TestAClusterThatHasGoneBackOpensNoTenantToANamesFormerUser(t *testing.T) {
 	devtest.Long(t)
 	t.Parallel()
+	toCopy := func(p provider, useName func()) {
+		stores := p.Role(api.RoleStore)
+		p.must(devcluster.StopInOrder(p.Nodes))
+		p.must(copyDirs(stores, "", ".old"))
+		p.must(p.Restart(p.t.Context()))
+		useName()
+		p.must(devcluster.StopInOrder(p.Nodes))
+		p.must(copyDirs(stores, ".old", ""))
+		p.must(process.Each(p.Role(api.RoleWorker), func(n *devcluster.Node) error { return os.Remove(filepath.Join(n.Dir, "cluster", "mark")) }))
+		p.must(p.Restart(p.t.Context()))
+		p.admin("POST /v1/accept-loss", `{"all": true}`).is(http.StatusOK)
+	}
 	for name, goBack := range map[string]func(p provider, useName func()){
 		"to a backup": func(p provider, useName func()) {
 			useName()
@@ -70,17 +82,15 @@ func TestAClusterThatHasGoneBackOpensNoTenantToANamesFormerUser(t *testing.T) {
 			}
 			p.addForTenants()
 		},
-		"to a copy of storage": func(p provider, useName func()) {
-			stores := p.Role(api.RoleStore)
-			p.must(devcluster.StopInOrder(p.Nodes))
-			p.must(copyDirs(stores, "", ".old"))
-			p.must(p.Restart(p.t.Context()))
-			useName()
-			p.must(devcluster.StopInOrder(p.Nodes))
-			p.must(copyDirs(stores, ".old", ""))
-			p.must(process.Each(p.Role(api.RoleWorker), func(n *devcluster.Node) error { return os.Remove(filepath.Join(n.Dir, "cluster", "mark")) }))
-			p.must(p.Restart(p.t.Context()))
-			p.admin("POST /v1/accept-loss", `{"all": true}`).is(http.StatusOK)
+		"to a copy of storage": toCopy,
+		"to a copy that has an issuer since removed": func(p provider, useName func()) {
+			toCopy(p, func() {
+				p.operator().Prints("", "issuer remove "+p.address)
+				p.addForTenants()
+				useName()
+			})
+			p.operator().Prints("", "migrate confirm")
+			p.addForTenants()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -88,9 +98,10 @@ func TestAClusterThatHasGoneBackOpensNoTenantToANamesFormerUser(t *testing.T) {
 			p := startProvider(t)
 			p.addForTenants()
 			p.create("other", "")
-			former := p.issue("paddock", annOfAcme)
+			var former string
 			goBack(p, func() {
 				p.create("acme", "")
+				former = p.issue("paddock", annOfAcme)
 				p.sql(former, "SELECT 1").gives("1")
 				p.operator().Prints("", "tenant delete acme")
 			})
@@ -99,6 +110,19 @@ func TestAClusterThatHasGoneBackOpensNoTenantToANamesFormerUser(t *testing.T) {
 			p.sql(former, "SELECT 1").refused(api.Unauthorized)
 		})
 	}
+}
+
+func TestATenantRestoredIntoAnotherClusterTakesNoEarlierToken(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	first, p, place := startSite(t, devcluster.Config{Coordinators: 1}), startProvider(t), t.TempDir()
+	first.withRow("acme")
+	first.operator().Prints("", "backup run "+place)
+	p.addForTenants()
+	earlier := p.issue("paddock", annOfAcme)
+	p.operator().Prints("", "backup restore "+place+" acme --as acme")
+	p.sql(p.issue("paddock", annOfAcme), "SELECT 1").gives("1")
+	p.sql(earlier, "SELECT 1").refused(api.Unauthorized)
 }
 
 func TestTheAuditLogNamesTheTenantOfACopyAndOfAChangeOfSchema(t *testing.T) {

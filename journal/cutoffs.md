@@ -12,10 +12,12 @@ Three events drew one by their machine's clock, or none at all, and five bugs ca
 | Event | Its cutoff is kept in | And holds for |
 |---|---|---|
 | A revocation | The tenant's settings | That tenant, or one of its subjects |
-| A name's next tenant | Its settings | That tenant |
+| A name's next tenant, or one from a backup | Its settings | That tenant |
 | An issuer's removal | The ending, and then the issuer's next entry | That URL and audience |
 | A restored cluster | Each issuer that is added | All of its tokens |
-| An accepted loss of storage | Each issuer of tenants' tokens | All of its tokens |
+| An accepted loss of storage | An ending with no name, and each issuer of tenants' tokens | All tenants' tokens, even of an issuer that is added later |
+
+Every cutoff of an issuer is an ending too, and an issuer that has none in the ring gets it from those. We first kept some only in the ring, which a worker of 0.6.0 rewrites without them, and from which an issuer may be missing when a loss is accepted.
 
 ## Options
 
@@ -36,4 +38,4 @@ Nodes may still keep the ending of a misdated epoch, so `accept-loss --all` may 
 ## What it can't do
 
 It trusts the provider's clock. One that is ahead, by up to the minute that Paddock allows, makes tokens that outlast a cutoff. One that is behind, or a provider that backdates `iat`, has new tokens refused for that long.
-A single tenant that is restored into another cluster, under a name that is new there, takes all the tokens of that cluster's issuers for that name.
+A file that is imported under a name that is new in its cluster takes all the tokens of that cluster's issuers for that name, since nothing says that it was a tenant's.

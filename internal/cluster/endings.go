@@ -212,16 +212,26 @@ func (r *Record) noteEndings(keys []byte, c *clock.Clock) {
 	}
 	before, unread := token.ParseRing(keys)
 	if after, err := token.ParseRing(r.Keys); unread == nil && err == nil {
-		at := c.Now().UnixMilli()
-		if len(r.Ended) > 0 { // or a clock that is behind would have them dropped at once
-			at = max(at, r.Ended[len(r.Ended)-1].At+1)
-		}
 		var cutoff uint64
 		if _, most := c.Between(); !most.IsZero() {
 			cutoff = call.EpochAt(most)
 		}
-		r.Ended = token.Latest(maxEndingsInRecord, r.Ended, after.EndedSince(before, at, cutoff))
+		r.Ended = token.Latest(maxEndingsInRecord, r.Ended, after.EndedSince(before, r.nextEnding(c), cutoff))
 	}
+}
+
+// nextEnding dates one after all the others, or a clock that is behind would have it dropped at once.
+func (r *Record) nextEnding(c *clock.Clock) int64 {
+	at := c.Now().UnixMilli()
+	if len(r.Ended) > 0 {
+		at = max(at, r.Ended[len(r.Ended)-1].At+1)
+	}
+	return at
+}
+
+// NoteCutoff keeps one for the tenants' tokens of every issuer, even one that is yet to be added.
+func (r *Record) NoteCutoff(cutoff uint64, c *clock.Clock) {
+	r.Ended = token.Latest(maxEndingsInRecord, r.Ended, []token.Ending{{At: r.nextEnding(c), Kind: call.IssuedToken, Epoch: cutoff}})
 }
 
 // LastCutoff returns that of the latest removal of an issuer, or 0.
@@ -240,5 +250,5 @@ func (r *Record) CutoffOf(i api.Issuer, others []token.Ending, now uint64) uint6
 	if r.FromBackup() || r.Unconfirmed() || len(r.Ended) >= maxEndingsInRecord {
 		return now
 	}
-	return token.LastRemoval(i, slices.Concat(r.Ended, others), now)
+	return min(token.CutoffOf(i, slices.Concat(r.Ended, others), now), now)
 }

@@ -23,6 +23,7 @@ type Ending struct {
 	Next   int             `json:"next,omitempty"`  // the admin token's generation afterwards, or the signing key
 
 	// The removal of an issuer has its [nameOf] as the ID, and a cutoff as the epoch. Release 0.6.0 passes those on, but gives neither.
+	// With no number, it is only a cutoff: of that name's tokens, or with no ID of every issuer's for tenants.
 	Tenant string `json:"tenant,omitempty"`
 	ID     string `json:"id,omitempty"`
 	Born   uint64 `json:"born,omitempty"`  // the lease that created it
@@ -57,6 +58,11 @@ func (r Ring) EndedSince(before Ring, at int64, cutoff uint64) (ended []Ending) 
 			ended = append(ended, Ending{At: at, Kind: call.IssuedToken, Number: i.ID, ID: nameOf(i.Issuer), Epoch: cutoff})
 		}
 	}
+	for _, i := range r.Issuers {
+		if before.issuer(i.ID) == nil && i.Cutoff != 0 {
+			ended = append(ended, Ending{At: at, Kind: call.IssuedToken, ID: nameOf(i.Issuer), Epoch: i.Cutoff})
+		}
+	}
 	for _, key := range r.Retired {
 		if !slices.Contains(before.Retired, key) {
 			e := Ending{At: at, Kind: call.SigningKey, Number: key, Next: r.Signing}
@@ -73,15 +79,16 @@ func nameOf(i api.Issuer) string {
 	return base64.RawURLEncoding.EncodeToString(sum[:12])
 }
 
-// LastRemoval returns the cutoff of an issuer's last, or 0 if it has had none. One that doesn't say when it was, or whose, counts as of now.
-func LastRemoval(i api.Issuer, endings []Ending, now uint64) (cutoff uint64) {
+// CutoffOf returns the latest that the endings give an issuer, or 0. A removal that doesn't say whose it was counts
+// for all, and one that doesn't say when has the cutoff undated.
+func CutoffOf(i api.Issuer, endings []Ending, undated uint64) (cutoff uint64) {
 	name := nameOf(i)
 	for _, e := range endings {
-		if e.Kind == call.IssuedToken && cmp.Or(e.ID, name) == name {
-			cutoff = max(cutoff, cmp.Or(e.Epoch, now))
+		if e.Kind == call.IssuedToken && (e.ID == name || e.ID == "" && (e.Number != 0 || i.TenantClaim != "")) {
+			cutoff = max(cutoff, cmp.Or(e.Epoch, undated))
 		}
 	}
-	return min(cutoff, now)
+	return cutoff
 }
 
 // Follows says whether e also ends the tokens that another ending of its tenant's name has left in force. An undelete gives a tenant a new id.
@@ -99,6 +106,13 @@ func (r *Ring) End(endings []Ending) (changed bool) {
 			if r.end(e) {
 				r.overruled, again, changed = append(slices.Clip(r.overruled), e.source()), true, true
 			}
+		}
+	}
+	for at, i := range r.Issuers {
+		// An issuer keeps a cutoff that it has, since that may have mended one from a wrong clock.
+		if cutoff := CutoffOf(i.Issuer, endings, 0); i.Cutoff == 0 && cutoff != 0 {
+			r.Issuers = slices.Clone(r.Issuers)
+			r.Issuers[at].Cutoff, changed = cutoff, true
 		}
 	}
 	return changed

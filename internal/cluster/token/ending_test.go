@@ -100,3 +100,18 @@ func TestAnOldRecordRevivesNoIssuer(t *testing.T) {
 		t.Errorf("the old ring has %+v", old.Issuers)
 	}
 }
+
+func TestEndingsGiveAnIssuerTheCutoffThatItLacks(t *testing.T) {
+	tenants, operators := api.Issuer{Audience: "a", TenantClaim: "org"}, api.Issuer{Audience: "b"}
+	removed := Ring{}.EndedSince(Ring{Issuers: []Issuer{{Issuer: tenants, ID: 9}}}, 1, 70)
+	added := Ring{Issuers: []Issuer{{Issuer: tenants, ID: 1, Cutoff: 70}}}.EndedSince(Ring{}, 1, 0)
+	for name, endings := range map[string][]Ending{"removed": removed, "added": added, "lost": {{Kind: call.IssuedToken, Epoch: 70}}} {
+		ring := Ring{Issuers: []Issuer{{Issuer: tenants, ID: 1}, {Issuer: operators, ID: 2}}} // as release 0.6.0 leaves it
+		if !ring.End(endings) || ring.End(endings) || ring.Issuers[0].Cutoff != 70 || ring.Issuers[1].Cutoff != 0 {
+			t.Errorf("%s: %+v", name, ring.Issuers)
+		}
+		if mended := (Ring{Issuers: []Issuer{{Issuer: tenants, ID: 1, Cutoff: 60}}}); mended.End(endings) {
+			t.Errorf("%s: a cutoff was replaced", name)
+		}
+	}
+}

@@ -20,7 +20,7 @@ type Issuer struct {
 	api.Issuer
 	ID   int         `json:"id"` // random, as a named token's is
 	Keys issuer.Keys `json:"keys"`
-	// Cutoff ends its tokens from before then. Release 0.6.0 ignores it, and drops it if it changes the ring.
+	// Cutoff ends its tokens from before then. Release 0.6.0 ignores it, and drops it if it changes the ring. [Ring.End] brings it back.
 	Cutoff uint64 `json:"cutoff,omitempty"`
 }
 

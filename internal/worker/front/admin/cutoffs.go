@@ -6,6 +6,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
+	"paddock/internal/cluster"
 	"paddock/internal/cluster/token"
 )
 
@@ -34,16 +35,21 @@ func (t *Tenants) outwaitCreation(ctx context.Context, made *api.Tenant) {
 }
 
 // endIssuedTokens ends all that issuers have made for tenants so far. They go by names, and storage that has gone back
-// may have forgotten who has had a name, or have given it back to an earlier tenant.
+// may have forgotten who has had a name, or have given it back to an earlier tenant. It may have forgotten an issuer too.
 func (f *Fleet) endIssuedTokens(ctx context.Context) error {
 	cutoff, err := call.Cutoff(ctx, f.Tokens.Clock)
 	if err != nil {
 		return err
 	}
-	_, _, err = f.endTokens(ctx, onRing(func(r *token.Ring) error {
-		r.CutOff(opensTenants, cutoff)
-		return nil
-	}))
-	call.Outwait(ctx, f.Tokens.Clock, cutoff)
+	_, _, err = f.endTokens(ctx, func(r *cluster.Record) error {
+		r.NoteCutoff(cutoff, f.Tokens.Clock)
+		return onRing(func(r *token.Ring) error {
+			r.CutOff(opensTenants, cutoff)
+			return nil
+		})(r)
+	})
+	if f.hasTenantsIssuer() {
+		call.Outwait(ctx, f.Tokens.Clock, cutoff)
+	}
 	return err
 }

@@ -66,7 +66,7 @@ func (t *Tenants) AcceptLoss(ctx context.Context, _ string, which api.AcceptLoss
 		}
 		return nil
 	})
-	if err == nil && (which.Stores || t.Fleet.Records.Current().Unconfirmed()) && t.Fleet.hasTenantsIssuer() {
+	if err == nil && (which.Stores || t.Fleet.Records.Current().Unconfirmed()) {
 		if err = t.Fleet.endIssuedTokens(ctx); err != nil {
 			err = fmt.Errorf("an issuer's tokens may open the tenant of a name's other holder: %w", err)
 		}

@@ -67,6 +67,8 @@ type source struct {
 	verdict func() error     // whether they may be used; asked once they are stored
 	origin  Origin
 	legacy  Legacy
+	// restored says that they are a backup's, so the name may have had tenants in another cluster.
+	restored bool
 }
 
 // create publishes a first head with the content. If from isn't nil, the content has no files yet.
@@ -127,7 +129,7 @@ func (p *Provisioner) try(ctx context.Context, name string, state storage.State,
 	}
 	fresh.Born = state.Promised + 1 // of rivals that saw the same state, at most one gets it
 	head, err := p.storage.Claim(ctx, name, fresh.Born)
-	if err == nil && head.Born != 0 {
+	if err == nil && (head.Born != 0 || from != nil && from.restored) {
 		fresh.Settings, err = p.ofSuccessor(ctx, fresh.Settings)
 	}
 	if err == nil && head.Cold() && !taken(head) {

@@ -162,8 +162,9 @@ func (p *Provisioner) FromFileIf(ctx context.Context, name string, body io.Reade
 			}
 			return last()
 		},
-		origin: Origin{KMS: how.KMS},
-		legacy: legacy,
+		origin:   Origin{KMS: how.KMS},
+		legacy:   legacy,
+		restored: how.FromBackup,
 	})
 }
 
