@@ -10,17 +10,17 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 |---|---|---|---|---|---|---|---|
 | [sql](#sql) | 36 | 49 | 0 | 19 | 29 | 9 | 6 |
 | [transactions](#transactions) | 20 | 33 | 0 | 9 | 24 | 1 | 1 |
-| [migrations](#migrations) | 88 | 23 | 0 | 19 | 11 | 8 | 5 |
+| [migrations](#migrations) | 88 | 24 | 0 | 19 | 11 | 8 | 5 |
 | [imports](#imports) | 9 | 20 | 0 | 1 | 8 | 1 | 0 |
 | [tenants](#tenants) | 19 | 29 | 16 | 1 | 10 | 7 | 1 |
-| [backups](#backups) | 65 | 38 | 10 | 24 | 14 | 10 | 0 |
+| [backups](#backups) | 67 | 39 | 10 | 25 | 14 | 10 | 0 |
 | [replication](#replication) | 17 | 3 | 1 | 21 | 3 | 7 | 3 |
-| [storage](#storage) | 30 | 7 | 11 | 45 | 6 | 12 | 4 |
+| [storage](#storage) | 30 | 7 | 11 | 46 | 6 | 12 | 4 |
 | [cluster](#cluster) | 6 | 4 | 0 | 33 | 1 | 4 | 2 |
-| [access](#access) | 2 | 6 | 50 | 7 | 11 | 7 | 1 |
+| [access](#access) | 7 | 6 | 50 | 7 | 11 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 43 | 11 | 7 | 2 |
-| [clients](#clients) | 55 | 64 | 3 | 39 | 39 | 16 | 26 |
-| [operations](#operations) | 8 | 29 | 2 | 16 | 3 | 17 | 0 |
+| [clients](#clients) | 57 | 66 | 3 | 39 | 39 | 16 | 26 |
+| [operations](#operations) | 8 | 29 | 6 | 16 | 3 | 17 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 11 | 0 |
 
 ## sql
@@ -374,6 +374,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [`migrate roll-back` succeeds, and a tenant then commits the migration](roll-back-misses-running-migration.md) |
 | wrong | [A rollback didn't name cold tenants that had the migration from a template](roll-back-misses-template-tenants.md) |
 | wrong | [A rollback said nothing of a deleted tenant](roll-back-passes-over-deleted-tenant.md) |
+| wrong | [With one dead worker, `migrate roll-back` stored no pause](roll-back-stores-no-pause-with-dead-worker.md) |
 | wrong | [`roll-back` could say that it would undo no commits, and then undo many](roll-back-understates-its-cost.md) |
 | wrong | [A tool's comment in place of a step is added as a migration, and does nothing](tools-placeholder-passes-for-a-step.md) |
 | wrong | [A tenant that was held as unclear took writes that the migration in doubt never converted](unclear-tenant-takes-writes.md) |
@@ -593,6 +594,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A prune erases the tags of a tenant whose head has vanished](prune-erases-replaced-copys-tags.md) |
 | loss | [A prune deletes snapshots under a legal hold](prune-ignores-new-hold.md) |
 | loss | [After a prune of a directory, a power cut can bring back a snapshot without its files](prune-syncs-no-deletion.md) |
+| loss | [A prune destroyed the last sound copy of a tag whose deleted tenant's record was damaged](prune-takes-kept-tag-of-damaged-record.md) |
 | loss | [A prune deleted the last whole snapshot while a loss was being mended](prune-takes-last-whole-snapshot.md) |
 | loss | [Beside a continuous backup, purging a tenant and restoring it lost up to an hour](purge-and-restore-loses-the-last-hour.md) |
 | loss | [A run of `restore-cluster` that was refused chooses the snapshot for the next](refused-restore-chooses-the-snapshot.md) |
@@ -608,6 +610,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [`backup restore` put a copy under a retired master key](restored-copy-gets-retired-master-key.md) |
 | loss | [A rotation said nothing of the keys that only their backup has](rotation-silent-on-keys-that-storage-lost.md) |
 | loss | [A run that overlapped another left later snapshots naming files that were gone](second-run-poisons-backups.md) |
+| loss | [A backup's second scan took a deletion, so archived books were under no name](second-scan-drops-renamed-tenant.md) |
 | loss | [If runs were further apart than the retention, a tenant that had gone back wasn't set aside](short-retention-skips-set-aside.md) |
 | loss | [A shred destroys a ten-year tag that it didn't name, if only the backup has that](shred-destroys-kept-tag-that-only-backup-has.md) |
 | loss | [A shred in a restored cluster destroyed kept tags without asking](shred-destroys-tags-left-in-a-backup.md) |
@@ -623,6 +626,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A continuous backup's lag could be that of other places](backup-lag-of-another-place.md) |
 | wrong | [One wrong clock made a continuous backup's lag optimistic](backup-lag-trusts-one-clock.md) |
 | wrong | [One tenant that was restored from before an amendment passed for having it](backup-restore-passes-old-copy-as-amended.md) |
+| wrong | [A run succeeded, and copied no keys, once the object `key-place` was gone](backup-succeeds-without-its-keys.md) |
 | wrong | [A run could copy a cold head that was never settled](backup-takes-unsettled-cold-head.md) |
 | wrong | [`backup check --pages` passed a backup whose deleted tenants' tags couldn't be decrypted](check-passes-deleted-tenants-unreadable-tags.md) |
 | wrong | [A backup can pair a tenant's earlier copy with an amended plan](earlier-copy-predates-amended-plan.md) |
@@ -668,6 +672,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [No command gives a held, deleted tenant from a backup](backup-cannot-give-held-deleted-tenant.md) |
 | outage | [A backup's program ignored the cluster's level](backup-ignored-the-level.md) |
 | outage | [A backup run started hundreds of checkpoints at once, and none finished](backup-run-floods-slow-storage.md) |
+| outage | [One part of the index that was cut short made every later run fail](cut-index-ends-backups.md) |
 | outage | [A damaged part of the index keeps a restore from ever ending](damaged-index-never-ends-a-restore.md) |
 | outage | [One damaged key kept a cluster's restore from ever finishing](damaged-key-blocks-a-restore.md) |
 | outage | [One damaged tenant stops every listing during a restore](damaged-tenant-stops-listings-in-a-restore.md) |
@@ -843,6 +848,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [Under steady load, waits jump when many tenants' history expires at once](long-runs-stall.md) |
 | outage | [Some workers that lack storage don't step aside](marooning-has-gaps.md) |
 | outage | [A new group's own fetches overload an idle old group, and each refusal starts the batch again](move-overloads-itself.md) |
+| outage | [One head that named another storage stopped listings, backups and the adding of checksums](one-old-head-stops-checksums-and-backups.md) |
 | outage | [On S3, one head that couldn't be read stopped the feed of changed tenants, and the care of workers](one-unreadable-head-stops-feed-and-recovery.md) |
 | outage | [A worker's own uploads maroon it, on a link that carried them before](own-upload-maroons-worker.md) |
 | outage | [The status advises repeating a drain that can never end](repeated-drain-never-ends-after-first-group-went-back.md) |
@@ -943,7 +949,12 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Severity | Bug |
 |---|---|
+| loss | [An open tenant whose key's record was damaged kept committing](damaged-key-record-leaves-tenant-open.md) |
+| loss | [The cluster forgot a keys' place, and then freed a master key which that needed](forgotten-keys-place-frees-master-key.md) |
 | loss | [A tenant stayed open after its master key was replaced by another of its name](remade-master-key-leaves-tenant-open.md) |
+| loss | [A Vault key that was replaced by one of RSA, or of another type, left its tenants committing](remade-rsa-key-leaves-tenant-open.md) |
+| loss | [After a restore of an earlier snapshot, the status freed a master key that the only backup needed](restored-cluster-frees-key-that-backup-needs.md) |
+| loss | [When a Vault key was restored, the tenants under its stand-in went on committing](restored-vault-key-leaves-tenant-open.md) |
 | loss | [A change of schema outlived its audit event](schema-change-lost-from-audit-log.md) |
 | wrong | [`paddock audit` didn't say whose schema was changed](audit-command-omits-tenant-of-schema-change.md) |
 | wrong | [The audit log didn't say which tenant was copied through a URL without its name](audit-log-omits-tenant-of-copy.md) |
@@ -1121,6 +1132,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [paddock-fetch's transaction applies twice what precedes a script's own COMMIT](js-transaction-script-commits-twice.md) |
 | loss | [In the Go client, a foreign_keys=OFF behind a COMMIT leaves no note](keys-off-behind-commit-leaves-no-note.md) |
 | loss | [After a COMMIT failed on a deferred key, Knex's later writes succeeded and never committed](knex-writes-join-transaction-whose-commit-failed.md) |
+| loss | [Knex's writes still never committed, if its failed `COMMIT;` had queued behind another request](knex-writes-still-join-failed-commit-behind-queued-call.md) |
 | loss, **client** | [exec() of the libsql package swaps the numbers of LIMIT a, b](libsql-exec-swaps-limit-and-offset.md) |
 | loss | [With the libsql package, the rest of a transaction commits alone after its COMMIT has failed](libsql-failed-commit-commits-the-rest.md) |
 | loss | [The libsql package's pragma() loses foreign_keys=OFF, and a DELETE cascades](libsql-pragma-call-loses-keys-off-and-cascades.md) |
@@ -1146,6 +1158,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss, **client** | [migrate() of Turso's serverless client cascades](serverless-migrate-cascades.md) |
 | loss | [An indented command in the shell drops the next statement](shell-indented-command-drops-statement.md) |
 | loss | [Text that was pasted at the shell's prompt was stored altered](shell-paste-alters-text.md) |
+| loss | [With the manual's `engine_for`, a transaction's first statement committed alone after a failed BEGIN](sqlalchemy-first-statement-commits-after-failed-begin.md) |
 | loss | [After a failover, `.dump` exits with 0 and no message](sqlite3-dump-exits-0-after-failover.md) |
 | loss | [The `sqlite3` program's `.import` loses its rows with no error](sqlite3-import-ignores-failed-commit.md) |
 | loss | [The `sqlite3` program binds every `.parameter` as NULL on a tenant](sqlite3-program-binds-parameters-as-null.md) |
@@ -1160,6 +1173,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [Through the SQLite library, `PRAGMA defer_foreign_keys` before `BEGIN` does nothing](deferred-keys-before-begin-do-nothing.md) |
 | wrong | [With the `engine_for` of 0.6.0, a long transaction makes another thread's statements commit one by one](earlier-engine-for-loses-transactions-to-new-busy.md) |
 | wrong | [A takeover that runs out of memory damages an embedded replica](early-checkpoints-take-replicas-back.md) |
+| wrong | [After a failover in a migration, Eloquent's connection kept foreign keys off](eloquent-failed-migration-leaves-keys-off.md) |
 | wrong | [A failover leaves one of Eloquent's migrations half done](eloquent-migration-stays-half-done.md) |
 | wrong | [Eloquent runs a failed transaction's `afterCommit` work, in the next tenant](eloquent-runs-after-commit-of-lost-transaction.md) |
 | wrong | [A feed gives an added column 17 digits where its tenant has 15](feed-ignores-float-digits-of-default.md) |
@@ -1216,6 +1230,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong, **client** | [A Turso replica computes other values than its tenant](turso-replica-reads-otherwise.md) |
 | wrong | [`acme@1041` was the past in a command, and the writable present in a URL](txid-in-url-reads-the-present.md) |
 | wrong | [In a forked worker, the manual's `with_tenant` raises after each commit](with-tenant-fails-after-commit-in-forked-worker.md) |
+| wrong | [After an outage in a migration, `with_tenant` pooled a connection whose foreign keys were off](with-tenant-pools-connection-with-keys-off.md) |
 | leak | [One `retryingFetch` sent a cluster's token and SQL to another cluster, and from https to http](js-crosses-clusters.md) |
 | leak | [The SQLite library writes an encrypted tenant's rows to a temporary file in the clear](library-spools-encrypted-rows-in-the-clear.md) |
 | leak | [Bun and browsers were sent from https to http behind a local tunnel](loopback-tunnel-is-taken-for-http.md) |
@@ -1355,7 +1370,11 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [The status said that all was well while a migration was stuck](status-well-while-stuck.md) |
 | wrong | [The status says not redundant while a writer passes a claim that came to nothing](stray-claim-is-called-a-repair.md) |
 | wrong | [`migrate status` claims a sweep while a restore is unfinished](waiting-sweep-shows-as-running.md) |
+| leak | [`x;=1+1;` passed both guards against formulas in CSV](csv-hides-formula-after-semicolon.md) |
+| leak | [After an accepted loss, an issuer that was added again took its earlier tokens](issuer-added-after-accepted-loss-takes-earlier-tokens.md) |
+| leak | [One worker of 0.6.0 brought back a removed issuer's tokens for good](old-worker-drops-issuers-cutoff-for-good.md) |
 | leak | [`paddock query > out.csv` let a tenant's text run as a formula](query-writes-formulas-by-default.md) |
+| leak | [A tenant that was restored into another cluster took a provider's earlier tokens](tenant-restored-elsewhere-takes-earlier-tokens.md) |
 | leak | [A worker that is listed as down creates plain tenants after `group encrypt` has succeeded](worker-that-missed-group-encrypt-stores-plain-rows.md) |
 | outage | [A node whose standard error is blocked stands still when a peer dies](blocked-stderr-stops-failover.md) |
 | outage | [`can-stop` said yes while the nodes that would stay were cut off from each other](can-stop-missed-cuts-between-those-who-stay.md) |
