@@ -259,6 +259,9 @@ func (c *checkout) keptMemory(answerBytes int) int64 {
 	if c.x.kept == nil {
 		c.x.kept = c.x.engine.held.Claim(c.x.db.name)
 	}
+	if c.x.conn != nil {
+		c.x.conn.Claimed()
+	}
 	if o := c.x.req.offered; o != nil {
 		answerBytes += o.Bytes + len(c.x.req.Body)
 	}

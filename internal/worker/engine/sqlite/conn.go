@@ -138,6 +138,7 @@ type Conn struct {
 	idleList  *idleList // that it is or was last on. This and the rest belong to the pool
 	group     group
 	idleBytes int64
+	lent      int64 // see freeLoan
 }
 
 const setup = `
@@ -283,6 +284,7 @@ func (c *Conn) Close() {
 	}
 	c.on, c.main.lock = Binding{}, core.Unlocked
 	c.pool.killSwitches.Delete(&c.killSwitch)
+	c.Claimed()
 	switch {
 	case c.db == nil:
 	case c.broken || c.killSwitch.wasPulled():

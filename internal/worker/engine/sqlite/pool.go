@@ -16,6 +16,8 @@ const (
 	// What a connection's statements may take depends on the pool's size, since an open transaction holds them all.
 	minStatementBytes, maxStatementBytes = 512 << 10, 4 << 20
 	connGoBytes                          = 64 << 10 // what a connection takes of Go's heap, roughly
+	// A request claims nothing for what its connection comes with. Beyond so much, that counts against the pool until it is back.
+	freeLoan = 1 << 20
 )
 
 // A Pool keeps idle connections by the schemas that they can serve.
@@ -27,7 +29,8 @@ type Pool struct {
 
 	mu         sync.Mutex
 	byClass    map[class]*idleList
-	particular int // of those, that can serve only one schema
+	particular int   // of those, that can serve only one schema
+	lent       int64 // see freeLoan
 	stats      PoolStats
 }
 
@@ -95,6 +98,8 @@ func (p *Pool) Get(on Binding, schema *Schema) (_ *Conn, err error) {
 	if c != nil {
 		p.stats.Reused++
 		p.remove(c)
+		c.lent = max(c.idleBytes-freeLoan, 0)
+		p.lent += c.lent
 	} else {
 		p.stats.Opened++
 	}
@@ -214,6 +219,7 @@ func (p *Pool) Put(c *Conn) {
 	of, idle := c.class(), spare{c, thisCore(), c.version, time.Now()}
 	c.idleBytes = c.Memory() + c.SchemaMemory() + connGoBytes
 	p.mu.Lock()
+	p.lent, c.lent = p.lent-c.lent, 0
 	if of.particular() {
 		p.particular++
 	} else {
@@ -232,6 +238,15 @@ func (p *Pool) Put(c *Conn) {
 	}
 }
 
+// Claimed says that all of c's memory is now counted elsewhere, and so no longer against its pool.
+func (c *Conn) Claimed() {
+	if c.lent > 0 {
+		c.pool.mu.Lock()
+		defer c.pool.mu.Unlock()
+		c.pool.lent, c.lent = c.pool.lent-c.lent, 0
+	}
+}
+
 func (p *Pool) idleListOf(of class) *idleList {
 	if p.byClass[of] == nil {
 		p.byClass[of] = &idleList{class: of}
@@ -239,7 +254,9 @@ func (p *Pool) idleListOf(of class) *idleList {
 	return p.byClass[of]
 }
 
-func (p *Pool) full() bool { return p.stats.Idle > maxIdleConns || p.stats.IdleBytes > p.maxBytes }
+func (p *Pool) full() bool {
+	return p.stats.Idle > maxIdleConns || p.stats.IdleBytes+p.lent > p.maxBytes
+}
 
 // Trim closes the connections that have been idle since before a time, and any that don't fit.
 func (p *Pool) Trim(before time.Time) {

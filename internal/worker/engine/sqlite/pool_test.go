@@ -52,6 +52,31 @@ func TestTheConnectionThatIsIdleLongestGoesFirstWhateverItsClass(t *testing.T) {
 	}
 }
 
+func TestALargeConnectionCountsAgainstThePoolWhileARequestHasIt(t *testing.T) {
+	t.Parallel()
+	p, file := NewPool(t.TempDir(), 1<<30), fileOf(t, `CREATE TABLE t(a)`)
+	defer p.Resize(0)
+	putLarge := func() (idle int64) {
+		c := take(t, p, file, false)
+		if err := c.exec(`SELECT hex(zeroblob(2000000))`); err != nil {
+			t.Fatal(err)
+		}
+		p.Put(c)
+		return p.Stats().Idle
+	}
+	putLarge()
+	p.Resize(p.Stats().IdleBytes * 3 / 2)
+	for _, giveUp := range []func(*Conn){(*Conn).Close, (*Conn).Claimed} {
+		lent := take(t, p, file, false)
+		if putLarge() != 0 {
+			t.Error("the pool keeps a second beside the one that is in use")
+		}
+		if giveUp(lent); putLarge() != 1 {
+			t.Error("the pool still counts the first")
+		}
+	}
+}
+
 // withOwnClasses returns a pool whose idle connections can each serve only one schema.
 func withOwnClasses(tb testing.TB, count int) (p *Pool, putAnother func()) {
 	p = NewPool(tb.TempDir(), 1<<40)
