@@ -427,3 +427,19 @@ func TestTheQueryCommand(t *testing.T) {
 	cli.Fails(`(?s)a: SQLITE_ERROR: no such column.*1 of 2 tenants failed`, "query --all --into all.db --force", "SELECT note FROM t")
 	cli.Fails(`1 of 2 tenants failed`, "query --all --json", "SELECT note FROM t")
 }
+
+func TestLargeResultsOfAQueryComeWholeAndInOrder(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	const tenants, size = 6, 3_000_000
+	for i := range tenants {
+		s.sql(s.create(fmt.Sprint("t", i), ""), fmt.Sprintf("CREATE TABLE t AS SELECT '%d' AS digit", i)).gives("")
+	}
+	rest := string(s.admin("POST /v1/query", fmt.Sprintf(`{"all":true,"sql":"SELECT printf('%%.*c', %d, digit) FROM t"}`, size)).is(http.StatusOK).has(`"done":true`).body)
+	for i := range tenants {
+		var found bool
+		if _, rest, found = strings.Cut(rest, `"rows":[["`+strings.Repeat(fmt.Sprint(i), size)+"\"]]}\n"); !found {
+			t.Fatalf("the result of t%d is missing", i)
+		}
+	}
+}

@@ -13,7 +13,7 @@ func (w *worker) newQueries() *query.Fleet {
 		Peers: w.node.Peers(), Workers: w.inService, Life: w.ctx, Records: w.records,
 		HasClients: func() bool { return w.host.Load().Serving },
 		Unfit:      func() error { return cmp.Or(w.withoutStorage(), w.node.Lapsed()) },
-		Storage:    w.storage, Latency: w.pages.StorageLatency, Cores: w.budget.cores, Memory: w.budget.heap / 12, Engine: w.engine,
+		Storage:    w.storage, Latency: w.pages.StorageLatency, Cores: w.budget.cores, Memory: w.budget.heap / 12, TempDir: w.tempDir(), Engine: w.engine,
 		Cold: cold.NewReader(w.pages, w.provisioner, w.budget.heap/8), RunCold: w.host.QueryCold, RunTag: w.past.Query, Clock: w.clock,
 		Membership: w.host.Membership, Router: w.router, Metrics: w.Node.Metrics,
 	})

@@ -43,3 +43,6 @@ func (d *Database) FleetJob(ctx context.Context, req *Request, fn func(*Script) 
 
 // Limits returns those that the script runs under. Its caller must keep a result within them.
 func (s *Script) Limits() *Limits { return s.exec.limits }
+
+// ClaimResult claims the memory for a result of so many bytes, before its caller has them, and until the script ends.
+func (s *Script) ClaimResult(size int) error { return s.exec.meter.claimAnswer(size) }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
-	"io"
 	"time"
 
 	"paddock/internal/base/call"
@@ -65,8 +64,12 @@ func decodeBatch(data []byte) (*batch, error) {
 func (f *Fleet) send(ctx context.Context, worker string, b *batch, to *deal) error {
 	b.Clients = f.besideClients()
 	if worker == f.Peers.Name() {
-		return f.work(ctx, b, func(line []byte) error {
-			return to.add(ctx, len(line), func() ([]byte, error) { return line, nil })
+		return f.work(ctx, b, func(l line) error {
+			err := to.add(ctx, l.size, func() (line, error) { return l, nil })
+			if err != nil {
+				l.close()
+			}
+			return err
 		})
 	}
 	reply, err := f.Peers.Stream(ctx, worker, peer.Query, b.encode())
@@ -85,11 +88,7 @@ func (f *Fleet) send(ctx context.Context, worker string, b *batch, to *deal) err
 		if err := binary.Read(in, binary.LittleEndian, &size); err != nil {
 			return err
 		}
-		if err := to.add(ctx, int(size), func() ([]byte, error) {
-			line := make([]byte, size)
-			_, err := io.ReadFull(in, line)
-			return line, err
-		}); err != nil {
+		if err := to.add(ctx, int(size), func() (line, error) { return f.readLine(in, int(size)) }); err != nil {
 			return err
 		}
 	}
@@ -103,10 +102,11 @@ func (f *Fleet) serveBatch(req *peer.Request) error {
 	}
 	out, flushed := bufio.NewWriterSize(req, 16<<10), time.Now()
 	_, _ = out.Write(wire.Bool(nil, f.HasClients())) // into its buffer
-	err = f.work(req.Context(), b, func(line []byte) error {
-		_, _ = out.Write(binary.LittleEndian.AppendUint32(out.AvailableBuffer(), uint32(len(line)))) // the next has the same error
-		_, err := out.Write(line)
-		if time.Since(flushed) > reportEvery {
+	err = f.work(req.Context(), b, func(l line) error {
+		defer l.close()
+		_, _ = out.Write(binary.LittleEndian.AppendUint32(out.AvailableBuffer(), uint32(l.size))) // the next has the same error
+		err := l.writeTo(out)
+		if err == nil && time.Since(flushed) > reportEvery {
 			flushed, err = time.Now(), out.Flush()
 		}
 		return err

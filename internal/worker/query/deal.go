@@ -15,7 +15,7 @@ type deal struct {
 	upTo  string        // the last name that was looked at for it
 	due   chan struct{} // closed once the deals before it have left
 	gone  chan struct{} // closed once it has left too
-	lines chan []byte   // one for each item, which is empty if that is left out
+	lines chan line     // one for each item, which is empty if that is left out
 	held  *semaphore.Weighted
 
 	// These belong to whoever sends the lines, until it closes them.
@@ -24,11 +24,11 @@ type deal struct {
 }
 
 func newDeal(items []item) *deal {
-	return &deal{items: items, due: make(chan struct{}), gone: make(chan struct{}), lines: make(chan []byte, len(items)), held: semaphore.NewWeighted(heldBytes)}
+	return &deal{items: items, due: make(chan struct{}), gone: make(chan struct{}), lines: make(chan line, len(items)), held: semaphore.NewWeighted(heldBytes)}
 }
 
 // add calls read for the next line, once there is room for its size. So a large one stays with its worker until it is due.
-func (d *deal) add(ctx context.Context, size int, read func() ([]byte, error)) error {
+func (d *deal) add(ctx context.Context, size int, read func() (line, error)) error {
 	if size > heldBytes {
 		select {
 		case <-d.due:
@@ -39,12 +39,12 @@ func (d *deal) add(ctx context.Context, size int, read func() ([]byte, error)) e
 	if err := d.held.Acquire(ctx, weight); err != nil {
 		return err
 	}
-	line, err := read()
+	l, err := read()
 	if err != nil {
 		d.held.Release(weight)
 		return err
 	}
-	d.lines <- line
+	d.lines <- l
 	d.got, d.bytes = d.got+1, d.bytes+size
 	return nil
 }
@@ -55,4 +55,14 @@ func (d *deal) weight() int64 {
 	return int64(d.bytes + len(d.items)*itemBytes)
 }
 
-func (d *deal) release(line []byte) { d.held.Release(int64(min(len(line), heldBytes))) }
+func (d *deal) release(l line) {
+	l.close()
+	d.held.Release(int64(min(l.size, heldBytes)))
+}
+
+// drop closes the lines that won't be collected, until their sender has stopped.
+func (d *deal) drop() {
+	for l := range d.lines {
+		l.close()
+	}
+}

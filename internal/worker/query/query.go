@@ -32,6 +32,9 @@ import (
 // maxRuns is how many queries one worker deals out at a time.
 const maxRuns = 16
 
+// memoryPerMaker is how much of [Config.Memory] earns a worker a place for making large results. That is one for each 320 MiB of its own.
+const memoryPerMaker = 8 << 20
+
 // retries outlast two failovers in a row.
 var retries = backoff.Policy{First: 20 * time.Millisecond, Last: time.Second, Budget: 2 * timing.Promise}
 
@@ -56,7 +59,8 @@ type Config struct {
 	Storage storage.Storage
 	Latency func() time.Duration // of storage
 	Cores   int
-	Memory  int64 // for the results of one query that wait for those before them
+	Memory  int64  // for the results of one query that wait for those before them
+	TempDir string // for large ones
 	Engine  *engine.Engine
 
 	Membership func(lease.Head) migrate.Membership
@@ -75,6 +79,7 @@ type Fleet struct {
 	Config
 	*gates
 	runs               chan struct{}
+	making             chan struct{}       // has a place for each large result that may be made at once
 	backlog            *semaphore.Weighted // bytes of finished deals that wait behind a slow one
 	coldReads, written prometheus.Counter
 }
@@ -86,6 +91,7 @@ func New(cfg Config) *Fleet {
 	}, []string{"from"})
 	f := &Fleet{
 		Config: cfg, gates: newGates(float64(cfg.Cores)), runs: make(chan struct{}, maxRuns), backlog: semaphore.NewWeighted(cfg.Memory),
+		making:    make(chan struct{}, max(batchesPerWorker, cfg.Memory/memoryPerMaker)),
 		coldReads: tenants.WithLabelValues("storage"), written: tenants.WithLabelValues("writer"),
 	}
 	f.Peers.Handle(peer.Query, f.serveBatch)

@@ -247,20 +247,20 @@ func (r *Run) collect(ctx context.Context, out *output, d *deal) error {
 	close(d.due)
 	defer close(d.gone)
 	next := 0
-	err := each(ctx, out, d.lines, func(line []byte) error {
-		defer d.release(line)
+	err := each(ctx, out, d.lines, func(l line) error {
+		defer d.release(l)
 		r.moved.Store(int64(time.Since(r.began)))
 		r.at.after, next = d.items[next].name, next+1
-		_, err := out.Write(line)
-		return err
+		return l.writeTo(out)
 	})
-	if err == nil {
-		err = d.err
+	if err != nil {
+		go d.drop()
+		return err
 	}
-	if err == nil {
+	if d.err == nil {
 		r.at.after = max(r.at.after, d.upTo)
 	}
-	return err
+	return d.err
 }
 
 // An output gathers lines for the client.

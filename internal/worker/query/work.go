@@ -39,8 +39,9 @@ type outcome struct {
 	err  error
 }
 
-// work emits a line for each of a batch's items, in order. After an error another worker should do the rest.
-func (f *Fleet) work(ctx context.Context, b *batch, emit func([]byte) error) error {
+// work emits a line for each of a batch's items, in order, which emit then owns.
+// After an error another worker should do the rest.
+func (f *Fleet) work(ctx context.Context, b *batch, emit func(line) error) error {
 	ctx, stop := context.WithCancel(pace.WithRank(ctx, pace.Background))
 	defer stop()
 	defer context.AfterFunc(f.Life, stop)()
@@ -60,18 +61,11 @@ func (f *Fleet) work(ctx context.Context, b *batch, emit func([]byte) error) err
 		}()
 	}
 	for i, it := range b.items {
-		out := <-outcomes[i%aheadInBatch]
-		if api.CodeOf(out.err) == job.ErrNeedsRoom.Code {
-			out = s.answer(ctx, it, job.Order{Job: b.Job})
-			s.large.Store(len(out.line) > f.roomAhead())
+		l, err := s.lineOf(ctx, it, <-outcomes[i%aheadInBatch])
+		if err == nil {
+			err = emit(l)
 		}
-		if err := cmp.Or(ctx.Err(), f.Unfit()); err != nil {
-			return err
-		}
-		if out.err != nil {
-			out.line = errorLine(it.name, out.err)
-		}
-		if err := emit(out.line); err != nil {
+		if err != nil {
 			return err
 		}
 		if i+aheadInBatch < len(b.items) {
@@ -79,6 +73,26 @@ func (f *Fleet) work(ctx context.Context, b *batch, emit func([]byte) error) err
 		}
 	}
 	return nil
+}
+
+// lineOf returns the line that is the next to leave. A result that had too little room is made again, at its turn among those of all
+// queries. That turn ends before the line waits for anyone, since a deal before it may need the turn too.
+func (s *batchRun) lineOf(ctx context.Context, it item, out outcome) (line, error) {
+	if api.CodeOf(out.err) == job.ErrNeedsRoom.Code {
+		if err := put(ctx, s.making, struct{}{}); err != nil {
+			return line{}, err
+		}
+		defer func() { <-s.making }()
+		out = s.answer(ctx, it, job.Order{Job: s.Job})
+		s.large.Store(len(out.line) > s.roomAhead())
+	}
+	if err := cmp.Or(ctx.Err(), s.Unfit()); err != nil {
+		return line{}, err
+	}
+	if out.err != nil {
+		out.line = errorLine(it.name, out.err)
+	}
+	return s.keepLine(out.line)
 }
 
 // catchUp makes sure that this worker knows the migrations which the query's own worker knew.

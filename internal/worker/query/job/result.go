@@ -12,7 +12,7 @@ import (
 // A result encodes the last rows that a job's statements give, as fields of an [api.QueryLine].
 type result struct {
 	Order
-	limits  *engine.Limits
+	script  *engine.Script
 	columns []byte
 	rows    []byte
 }
@@ -53,6 +53,9 @@ func (r *result) Row(values []sqlcall.Value) error {
 	if err == nil {
 		err = r.fits(more)
 	}
+	if err == nil {
+		err = r.script.ClaimResult(len(r.rows) + more)
+	}
 	if err != nil {
 		return err
 	}
@@ -62,7 +65,7 @@ func (r *result) Row(values []sqlcall.Value) error {
 		case sqlcall.Integer:
 			b = strconv.AppendInt(b, v.Int, 10)
 		case sqlcall.Text:
-			b = jsonstr.AppendText(b, string(v.Bytes))
+			b = jsonstr.Append(b, v.Bytes)
 		case sqlcall.Float:
 			b, err = api.AppendValue(b, v.Float)
 		case sqlcall.Blob:
@@ -81,8 +84,8 @@ func (r *result) Row(values []sqlcall.Value) error {
 
 func (r *result) fits(more int) error {
 	switch size := len(r.rows) + more; {
-	case int64(size) > r.limits.ResultBytes:
-		return r.limits.ResultError()
+	case int64(size) > r.script.Limits().ResultBytes:
+		return r.script.Limits().ResultError()
 	case r.Room > 0 && size > r.Room:
 		return ErrNeedsRoom
 	}

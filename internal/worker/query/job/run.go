@@ -47,7 +47,7 @@ func (j *Job) admit(s Schema) error {
 // Run does the job on one tenant, and returns the fields of its [Line]. An *api.Error is that tenant's own
 // failure. A fix needs the write turn, and its caller commits it.
 func (o Order) Run(s *engine.Script, schema Schema) (fields []byte, err error) {
-	r := &result{Order: o, limits: s.Limits()}
+	r := &result{Order: o, script: s}
 	if o.Key != "" {
 		fields, err = o.fix(s, schema, r)
 	} else if err = o.admit(schema); err == nil {
