@@ -18,7 +18,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [storage](#storage) | 30 | 7 | 11 | 46 | 6 | 12 | 4 |
 | [cluster](#cluster) | 6 | 4 | 0 | 33 | 1 | 4 | 2 |
 | [access](#access) | 7 | 6 | 50 | 7 | 11 | 7 | 1 |
-| [overload](#overload) | 0 | 0 | 0 | 43 | 11 | 7 | 2 |
+| [overload](#overload) | 0 | 0 | 0 | 45 | 11 | 7 | 2 |
 | [clients](#clients) | 57 | 66 | 3 | 39 | 39 | 16 | 26 |
 | [operations](#operations) | 8 | 29 | 6 | 16 | 3 | 17 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 11 | 0 |
@@ -1056,6 +1056,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A worker that forwards cursors to slow clients passes `--memory`](forwarded-cursors-pass-memory.md) |
 | outage | [On saturated links, a failover keeps small requests for 12 to 40 s](full-links-delay-refusals.md) |
 | outage | [Wakes keep swamped stores too slow for a failover](glances-hide-swamped-stores.md) |
+| outage | [Many reads of long values took a worker past its memory](grown-connections-pass-memory.md) |
 | outage | [A heavy request waits for a core or for memory far beyond 10 s](heavy-request-waits-past-the-bound.md) |
 | outage | [Many kinds of heavy work at once take a worker past its memory](heavy-work-passes-memory.md) |
 | outage | [Large answers that are kept for a resend can fill the memory for transactions](held-answers-refuse-transactions.md) |
@@ -1063,6 +1064,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A proxy that lags leaves its shared connections, and so goes on lagging](lagging-proxy-leaves-shared-connections.md) |
 | outage | [With `result_bytes` raised, one answer took a worker to twice its `--memory`](large-answer-takes-worker-past-its-memory.md) |
 | outage | [One batch within `request_bytes` takes a worker far past `--memory`](large-batch-passes-memory.md) |
+| outage | [Queries across tenants with large results took a worker of 512 MB to 1 GB](large-results-of-queries-pass-memory.md) |
 | outage | [One long `ALTER TABLE` takes a worker to three times its `--memory`](long-alter-takes-gigabytes.md) |
 | outage | [A long statement can still wait for over 10 s](long-statement-waits-past-the-bound.md) |
 | outage | [Some memory is outside any budget](memory-outside-the-budget.md) |
