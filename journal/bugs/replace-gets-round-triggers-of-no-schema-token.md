@@ -10,7 +10,7 @@ Severity: leak
 
 **Cause.** SQLite fires no `DELETE` trigger for a replaced row, and a statement's policy overrides those of its triggers' writes.
 
-**Fix.** A limited token's statements are compiled apart, in `core/conflicts.go`. Their policy isn't passed to triggers, and each instruction that would delete a row behind a `DELETE` trigger's back becomes a refusal. That covers a table's own `ON CONFLICT REPLACE` too. A statement that both kinds of token send is prepared once for each.
+**Fix.** A limited token's statements are compiled apart, in `core/conflicts.go`. Their `IGNORE` and `FAIL` aren't passed to triggers, their `REPLACE` stores no default there, and each instruction that would delete a row behind a `DELETE` trigger's back becomes a refusal. That covers a table's own `ON CONFLICT REPLACE` too. A statement that both kinds of token send is prepared once for each.
 
 Looking for other ways found one more. `SET rowid = 2` changed an `INTEGER PRIMARY KEY` without firing its `UPDATE OF` trigger. For such a token, [all of a rowid's names count as one](update-of-rowid-trigger-no-longer-fires.md).
 

@@ -10,8 +10,8 @@ Severity: refusal
 
 **Cause.** `RETURNING` added `read` to every write that the statement needed a right for. `OR REPLACE` was passed on to triggers, so their tables were among those.
 
-**Fix.** It went with [another fix](replace-gets-round-triggers-of-no-schema-token.md). A limited token's `OR REPLACE` is no longer passed on to triggers, so the statement needs no right on their tables.
+**Fix.** The rows that a `REPLACE` deletes need no `read`, since none is returned.
 
-The tester's script still fails, with `SQLITE_CONSTRAINT`. Its trigger inserts a second row with the same unique key, and counted on the statement's `OR REPLACE` to delete the first. That is what the other fix forbids.
+For a while [another fix](replace-gets-round-triggers-of-no-schema-token.md) hid the bug, by passing no policy on to a limited token's triggers. That broke schemas whose triggers count on the statement's `OR REPLACE`, as the tester's did, and gained nothing: such a `REPLACE` needs `delete` on their tables, and still fails where it would skip a `DELETE` trigger. So it reaches them again. It then counts as the sender's even where the trigger says `REPLACE` itself.
 
-**Test.** `TestAStatementNeedsJustItsRights` has such a statement, which must run with no right on the trigger's table.
+**Test.** `TestAStatementNeedsJustItsRights` has such a statement, which must run with only `delete` on the trigger's table.

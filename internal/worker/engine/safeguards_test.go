@@ -54,7 +54,11 @@ const guardedSchema = `
 	CREATE TRIGGER b AFTER DELETE ON numbered BEGIN SELECT RAISE(ABORT, 'posted'); END;
 	CREATE TRIGGER c BEFORE DELETE ON keyed BEGIN SELECT RAISE(ABORT, 'posted'); END;
 	CREATE TRIGGER d AFTER INSERT ON drafts BEGIN UPDATE total SET cents = cents + new.cents; REPLACE INTO latest VALUES (1, new.id); END;
-	CREATE TRIGGER e AFTER DELETE ON latest BEGIN SELECT 1; END;`
+	CREATE TRIGGER e AFTER DELETE ON latest BEGIN SELECT 1; END;
+	CREATE TABLE orders(id INTEGER PRIMARY KEY, cents);
+	CREATE TABLE inbox(id INTEGER PRIMARY KEY, cents);
+	CREATE TRIGGER f AFTER INSERT ON orders BEGIN INSERT INTO posted VALUES (new.id, new.cents); END;
+	CREATE TRIGGER g AFTER INSERT ON inbox BEGIN INSERT INTO orders VALUES (new.id, new.cents); END;`
 
 const guardedState = `SELECT (SELECT group_concat(id || ':' || cents) FROM posted), (SELECT group_concat(id || ':' || cents) FROM numbered),
 	(SELECT group_concat(id || ':' || cents) FROM keyed), (SELECT count(*) FROM drafts), cents, integrity_check FROM total, pragma_integrity_check`
@@ -74,6 +78,9 @@ func TestNoPolicyOnConflictsTakesALimitedTokenAroundATrigger(t *testing.T) {
 		`REPLACE INTO numbered VALUES (7, 1, 5) ON CONFLICT (id) DO UPDATE SET id = 8`: silent,
 		`UPDATE OR REPLACE numbered SET number = 1 WHERE id = 2`:                       silent,
 		`UPDATE OR REPLACE numbered SET id = 1 WHERE id = 2`:                           silent,
+		`REPLACE INTO drafts VALUES (1, 2)`:                                            silent,
+		`REPLACE INTO orders VALUES (1, 5)`:                                            silent,
+		`REPLACE INTO inbox VALUES (1, 5)`:                                             silent,
 		`INSERT INTO keyed VALUES (1, 5)`:                                              silent,
 		`INSERT OR IGNORE INTO drafts VALUES (2, -500)`:                                "CHECK constraint failed",
 		`INSERT OR FAIL INTO drafts VALUES (2, -500)`:                                  "CHECK constraint failed",
@@ -106,8 +113,8 @@ func TestALimitedTokensUpsertsWork(t *testing.T) {
 		REPLACE INTO numbered VALUES (1, 9, 9) ON CONFLICT (id) DO UPDATE SET id = 3, cents = 9;
 		INSERT INTO keyed VALUES (2, 10);
 		INSERT OR IGNORE INTO drafts VALUES (1, 1), (2, 1);
-		REPLACE INTO drafts VALUES (1, 2)`)
-	s.want(guardedState, "1:5,2:8,3:9,2:100,1:100,2:10,2,103,ok")
+		REPLACE INTO inbox VALUES (3, 2)`)
+	s.want(guardedState, "1:5,2:8,3:2,3:9,2:100,1:100,2:10,2,101,ok")
 	s.script("PRAGMA recursive_triggers = ON")
 	equal(t, strings.HasSuffix(s.run(`REPLACE INTO posted VALUES (1, 0)`).told(), "posted"), true)
 }

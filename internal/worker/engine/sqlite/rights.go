@@ -15,13 +15,14 @@ import (
 
 // A use is what a statement does with a table, whose name is folded. With no actions, it changes the schema.
 type use struct {
-	table   string
-	actions rights.Actions
+	table    string
+	actions  rights.Actions
+	replaces bool // it deletes rows that are in the way, perhaps in a trigger, and returns none of them
 }
 
 var (
 	changesSchema = use{}
-	readsAll      = use{rights.AnyTable, rights.Read}
+	readsAll      = use{table: rights.AnyTable, actions: rights.Read}
 )
 
 // ErrNoSchemaRight refuses a definition, or whatever else could get around one.
@@ -62,7 +63,7 @@ func useOf(action core.Action, name, arg string) (_ use, needs bool) {
 	}
 	switch name = rights.Fold(name); action {
 	case core.ReadTable:
-		return use{name, rights.Read}, !slices.Contains(schemaTables, name)
+		return use{table: name, actions: rights.Read}, !slices.Contains(schemaTables, name)
 	case core.ReadFunction:
 		if pragma, is := strings.CutPrefix(name, "pragma_"); is {
 			return useOf(core.Pragma, pragma, "")
@@ -71,13 +72,13 @@ func useOf(action core.Action, name, arg string) (_ use, needs bool) {
 	case core.Pragma: // the sandbox lets one write only in a statement that defines
 		return readsAll, slices.Contains(rowPragmas, name)
 	case core.Insert:
-		return use{name, rights.Insert}, true
+		return use{table: name, actions: rights.Insert}, true
 	case core.Update: // SQLite asks so when it declares a virtual table's columns. It lets nobody update those tables
-		return use{name, rights.Update}, !slices.Contains(schemaTables, name)
+		return use{table: name, actions: rights.Update}, !slices.Contains(schemaTables, name)
 	case core.Delete, core.Replace:
-		return use{name, rights.Delete}, true
+		return use{table: name, actions: rights.Delete, replaces: action == core.Replace}, true
 	case core.WriteVirtually:
-		return use{name, rights.Write}, true
+		return use{table: name, actions: rights.Write}, true
 	}
 	return changesSchema, true
 }
@@ -113,7 +114,7 @@ func (c *Conn) admitUses(s *stmt) error {
 		return ErrNoSchemaRight
 	}
 	for _, u := range s.uses {
-		if u.actions&rights.Write != 0 && s.changesRows() && s.width > 0 { // the authorizer doesn't hear of RETURNING's columns
+		if u.actions&rights.Write != 0 && !u.replaces && s.changesRows() && s.width > 0 { // the authorizer doesn't hear of RETURNING's columns
 			u.actions |= rights.Read
 		}
 		if err := u.refusal(c.on.Rights); err != nil {

@@ -4,7 +4,7 @@ import "fmt"
 
 // A statement's policy on conflicts gets around triggers in three ways. It overrides the policies of their own writes, REPLACE deletes
 // a row without firing them, and it replaces a NULL that they have judged. None holds for a sender who may not change the schema,
-// and nor does a fourth way: see firesOn.
+// and nor does a fourth way: see firesOn. Such a sender's REPLACE does reach triggers, but there it deletes only what that sender could.
 
 // SQLite's numbers for the policies.
 const (
@@ -19,9 +19,12 @@ func (m *machine) compilesLimited() bool {
 	return m.nested == 0 && m.inSchemas == 0 && m.host.Limited()
 }
 
+// replacesLimited says whether a REPLACE that is being compiled is such a sender's, in its statement or in a trigger.
+func (m *machine) replacesLimited() bool { return m.isSenders(Replace) && m.host.Limited() }
+
 // policyOfTriggers returns the one that a write imposes on its triggers. ABORT and ROLLBACK only refuse more.
 func (m *machine) policyOfTriggers(onConflict int32) int32 {
-	if (onConflict == orFail || onConflict == orIgnore || onConflict == orReplace) && m.compilesLimited() {
+	if (onConflict == orFail || onConflict == orIgnore) && m.compilesLimited() {
 		return defaultPolicy
 	}
 	return onConflict
@@ -31,7 +34,7 @@ func (m *machine) policyOfTriggers(onConflict int32) int32 {
 // statement fail where those would delete a row without firing its DELETE triggers.
 func (m *machine) barSilentDeletions(parse, table, first int32) {
 	const refused = 23 // SQLITE_AUTH
-	if !m.compilesLimited() || Switches(m.get64(m.db+dbSwitches))&RecursiveTriggers != 0 || m._sqlite3TriggersExist(parse, table, deleteToken, 0, 0) == 0 {
+	if !m.replacesLimited() || Switches(m.get64(m.db+dbSwitches))&RecursiveTriggers != 0 || m._sqlite3TriggersExist(parse, table, deleteToken, 0, 0) == 0 {
 		return
 	}
 	message := m.newString(fmt.Sprintf("REPLACE would delete a row of %.255s without firing its DELETE triggers, and the token lacks the right to change the schema: "+
@@ -56,11 +59,15 @@ func (m *machine) barSilentDeletions(parse, table, first int32) {
 	}
 }
 
-// policyForNull returns the one for a NULL in a NOT NULL column. REPLACE would store the default, which no BEFORE trigger has seen.
+// policyForNull returns the one for a NULL in a NOT NULL column. REPLACE would store the default, which no BEFORE trigger has seen,
+// and which a trigger's own write hasn't asked for.
 func (m *machine) policyForNull(parse, table, oldRow, onConflict int32) int32 {
 	const before = 1 // TRIGGER_BEFORE
-	if onConflict != orReplace || !m.compilesLimited() {
+	if onConflict != orReplace || !m.replacesLimited() {
 		return onConflict
+	}
+	if m.imposesReplace {
+		return orAbort
 	}
 	event, timing := int32(insertToken), m.allocate(4)
 	defer m.Xsqlite3_free(timing)

@@ -140,7 +140,7 @@ func (m *machine) progress(int32) int32 {
 func (m *machine) authorize(_, action, name, arg, database, _ int32) int32 {
 	what, first, second := Action(action), m.peekString(name), m.peekString(arg)
 	switch {
-	case m.isSenders() && !m.host.Use(what, first, second):
+	case m.isSenders(what) && !m.host.Use(what, first, second):
 		return int32(Deny)
 	case what >= ReadTable:
 		return int32(Allow)

@@ -40,21 +40,22 @@ type machine struct {
 	treeBytes int64     // of the objects in all of them
 	compiled  *compiled // nil unless a shared statement is being prepared
 
-	nested        int  // calls by virtual tables that are under way, and may prepare a statement; see also learnColumns and preparePlainly
-	inSchemas     int  // triggers and foreign keys that are being compiled, which are no part of the sender's statement
-	dropping      bool // see emptyDropped
-	actions       keyActions
-	counts        unknownCounts
-	decimals      decimalRules
-	likeRules     int32      // see SetCaseSensitiveLike
-	lastSequence  int64      // see newRowID
-	windowSkip    windowSkip // see stepWindow
-	hidesSubtypes bool       // see codeArguments
-	typingWalker  int32      // see addTypes
-	mergedNames   int32      // see mergedColumns
-	rangeStart    int32      // see beginRange
-	spelling      bool       // see readDefault
-	update        update     // see generateForUpdate
+	nested         int  // calls by virtual tables that are under way, and may prepare a statement; see also learnColumns and preparePlainly
+	inSchemas      int  // triggers and foreign keys that are being compiled, which are no part of the sender's statement
+	imposesReplace bool // the sender's OR REPLACE holds in the trigger that is being compiled, whatever that says
+	dropping       bool // see emptyDropped
+	actions        keyActions
+	counts         unknownCounts
+	decimals       decimalRules
+	likeRules      int32      // see SetCaseSensitiveLike
+	lastSequence   int64      // see newRowID
+	windowSkip     windowSkip // see stepWindow
+	hidesSubtypes  bool       // see codeArguments
+	typingWalker   int32      // see addTypes
+	mergedNames    int32      // see mergedColumns
+	rangeStart     int32      // see beginRange
+	spelling       bool       // see readDefault
+	update         update     // see generateForUpdate
 
 	quick  quickBlocks
 	django djangoCalls

@@ -19,7 +19,9 @@ func (m *machine) askUse(parse int32, action Action, table int32) {
 
 // isSenders says whether an action is one that the statement's text has asked for.
 // The PRAGMA that a table-valued function prepares as it runs is not: its ReadFunction was judged where it was named.
-func (m *machine) isSenders() bool { return m.nested == 0 && m.inSchemas == 0 }
+func (m *machine) isSenders(action Action) bool {
+	return m.nested == 0 && (m.inSchemas == 0 || action == Replace && m.imposesReplace)
+}
 
 // reads hears of a table that a SELECT names, or that has a column in an expression. It may be 0.
 func (m *machine) reads(parse, table int32) {
@@ -43,9 +45,12 @@ func (m *machine) authorizeColumn(parse, expr, schema, sources int32) {
 // compileTrigger also compiles the ON DELETE and ON UPDATE of foreign keys.
 func (m *machine) compileTrigger(parse, trigger, table, onConflict int32) int32 {
 	onConflict = m.policyOfTriggers(onConflict)
+	outer := m.imposesReplace
+	m.imposesReplace = onConflict == orReplace && m.isSenders(Replace)
 	m.inSchemas++
 	program := m._getRowTrigger(parse, trigger, table, onConflict)
 	m.inSchemas--
+	m.imposesReplace = outer
 	return program
 }
 
@@ -69,5 +74,8 @@ func (m *machine) checkConstraints(parse, table, entries, rows, indexes, newRow,
 
 func (m *machine) writeVirtualTable(parse, table int32) {
 	m.askUse(parse, WriteVirtually, table)
+	if m.imposesReplace {
+		m.askUse(parse, Replace, table)
+	}
 	m._sqlite3VtabMakeWritable(parse, table)
 }
