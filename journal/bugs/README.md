@@ -19,7 +19,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [cluster](#cluster) | 6 | 4 | 0 | 33 | 1 | 4 | 2 |
 | [access](#access) | 7 | 6 | 50 | 7 | 11 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 45 | 11 | 7 | 2 |
-| [clients](#clients) | 57 | 66 | 3 | 39 | 39 | 16 | 26 |
+| [clients](#clients) | 57 | 66 | 3 | 39 | 40 | 16 | 26 |
 | [operations](#operations) | 8 | 29 | 6 | 16 | 3 | 17 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 11 | 0 |
 
@@ -1311,6 +1311,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A worker that was stopping answered a valid write with 400](stop-calls-valid-request-malformed.md) |
 | refusal, **open** | [A stop fails a WebSocket's call that is on its way](stop-fails-socket-call-on-its-way.md) |
 | refusal | [A busy WebSocket has calls fail when its server stops or reloads](stopping-server-fails-busy-socket.md) |
+| refusal | [A stopping server told a WebSocket's statement only to try again, though its transaction was gone](stopping-socket-hides-lost-transaction.md) |
 | refusal | [A body of over 32 MiB got a reset in place of 413](too-large-body-gets-reset.md) |
 | refusal | [A keyed call with a time gets `KEY_REUSED` when the upgraded Go client repeats it](upgraded-client-respells-keyed-time.md) |
 | refusal | [Web pages couldn't call `/v1/execute`, `/v1/batch` or `POST /`](web-pages-cannot-call-v1-execute.md) |

@@ -28,7 +28,10 @@ const (
 	drainPing = "stopping"
 )
 
-var errStopping = api.Errorf(api.Unavailable, "the server is stopping, so the request was not run")
+var (
+	errStopping = api.Errorf(api.Unavailable, "the server is stopping, so the request was not run")
+	errStopped  = api.Errorf("STREAM_EXPIRED", "the server is stopping, so the request was not run, and its transaction is rolled back")
+)
 
 // lastWord ends a client at once. @libsql/client would notice the close only after its callers had acted on their answers.
 var lastWord = appendMessage(nil, helloError(api.Errorf(api.Unavailable, "%s", closeStopping.reason)), nil)
@@ -42,13 +45,20 @@ type drain struct {
 	finishing   bool      // only open transactions go on
 	waiting     []*stream // whose requests are held back by that
 
-	refusing bool    // it is leaving, but still reads requests
-	unrun    []int32 // those for which the close will speak, unless it is late
-	late     bool    // it is, so nothing waits for it any more
+	refusing bool              // it is leaving, but still reads requests
+	ended    map[int32]*stream // its streams by then
+	unrun    []unrun           // those for which the close will speak, unless it is late
+	late     bool              // it is, so nothing waits for it any more
 
 	prompted time.Time
 	pongsDue int
 	pinged   bool // and the pong hasn't come
+}
+
+// An unrun is a request that a stopping server has turned away.
+type unrun struct {
+	id  int32
+	why *api.Error
 }
 
 func (s *socket) beginDrain() {
@@ -81,13 +91,15 @@ func (s *socket) keepDraining(waited, round time.Duration) {
 
 // endDrain runs no further request. The close follows the last call that is under way.
 func (s *socket) endDrain() {
-	s.refusing = s.refusing || s.leaving == nil
+	if s.leaving == nil {
+		s.refusing, s.ended = true, s.streams
+	}
 	s.leave(closeStopping)
 	s.after(closeWait, func() {
 		s.late = true
 		s.release(0)
-		for _, id := range s.unrun {
-			s.turnAway(id)
+		for _, r := range s.unrun {
+			s.fail(r.id, 0, r.why)
 		}
 		s.unrun = nil
 	})
@@ -100,17 +112,21 @@ func (s *socket) decline(m *hrana.Message) {
 	case m.Type == hrana.FetchCursor && s.leaving == closeCut:
 		s.fail(m.ID, 0, errCursorCut)
 	default:
-		s.turnAway(m.ID)
+		s.turnAway(m.ID, s.ended[m.Stream])
 	}
 }
 
-// turnAway sees to it that the client soon hears that a request was not run.
-func (s *socket) turnAway(id int32) {
+// turnAway sees to it that the client soon hears that a request was not run. Its stream may be nil.
+func (s *socket) turnAway(id int32, st *stream) {
+	why := errStopping
+	if st != nil && (st.rolledBack || st.inTransaction()) {
+		why = errStopped
+	}
 	switch {
 	case s.late:
-		s.fail(id, 0, errStopping)
+		s.fail(id, 0, why)
 	case s.refusing:
-		s.unrun = append(s.unrun, id)
+		s.unrun = append(s.unrun, unrun{id, why})
 	}
 }
 

@@ -187,6 +187,26 @@ func TestALongCallHoldsUpNoOtherWhileTheServerStops(t *testing.T) {
 	})
 }
 
+func TestAStatementOfATransactionThatADrainHasEndedHearsOfThat(t *testing.T) {
+	onSocket(t, func(r *rig) {
+		r.pongs = true
+		r.open(1)
+		r.open(2)
+		r.say(execute(1, 1, "BEGIN"), execute(2, 2, "SELECT slowly"))
+		begin, report := r.call("BEGIN"), r.call("slowly")
+		r.guest.Leave(duplex.Stopping)
+		time.Sleep(drainAtMost + closeWait + drainStep)
+		begin.answer("+tx/1", "1")
+		r.hear(`"result":1`)
+		r.call("close").answer("", "0")
+		r.say(execute(3, 1, "INSERT 1"))
+		r.hear("STREAM_EXPIRED")
+		report.answer("plain", "2")
+		r.hear(`"result":2`)
+		r.hearClose(codeGoingAway, "were not run")
+	})
+}
+
 func TestACallThatOutlastsADrainGetsOnlyItsOwnAnswer(t *testing.T) {
 	onSocket(t, func(r *rig) {
 		r.pongs = true

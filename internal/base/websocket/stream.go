@@ -33,13 +33,14 @@ type request struct {
 // A stream has one call at a time.
 type stream struct {
 	*socket
-	baton  []byte
-	by     *greeting // its last request's
-	queue  []request
-	sent   int  // how many of those the call has
-	busy   bool // with a call
-	listed bool // among those that wait
-	cursor *cursor
+	baton      []byte
+	by         *greeting // its last request's
+	queue      []request
+	sent       int  // how many of those the call has
+	busy       bool // with a call
+	listed     bool // among those that wait
+	rolledBack bool // its socket is leaving, and takes its transaction with it
+	cursor     *cursor
 
 	calledAt  time.Time
 	closeWait wait
@@ -124,6 +125,7 @@ func (st *stream) nextCall() call {
 	}
 	closing := st.closing || st.leaving != nil
 	if st.leaving != nil {
+		st.rolledBack = st.rolledBack || st.inTransaction()
 		st.dropUnrun()
 	}
 	st.dropBarred()
@@ -189,7 +191,7 @@ func (st *stream) compose(closing bool) call {
 // dropUnrun empties the queue of a stream whose socket is leaving.
 func (st *stream) dropUnrun() {
 	for _, r := range st.queue {
-		if st.turnAway(r.id); r.cursor != nil {
+		if st.turnAway(r.id, st); r.cursor != nil {
 			r.cursor.end(errCursorUnrun)
 		}
 	}
