@@ -14,10 +14,16 @@ import (
 	"paddock/internal/lab/zones"
 )
 
+// begunConns is how many of a front's open transactions may have a statement under way.
+const begunConns = 1000
+
 // A Front is one proxy, as programs that use @libsql/client reach it. Like them, it sends nothing again.
 type Front struct {
 	URL  string
 	pool *connPool
+	// begun is for the transactions that are open. A program's next statement never waits for other programs' connections, and here
+	// it would do so while it holds its tenant's write turn.
+	begun *connPool
 
 	// Local, if set, answers in the proxy's place. Its answer must last until the next call.
 	Local func(body []byte) ([]byte, error)
@@ -29,21 +35,28 @@ func NewFront(url string, zone zones.Zone) (*Front, error) {
 	if err != nil {
 		return nil, err
 	}
-	pool.dial = zone.Dial
-	return &Front{URL: url, pool: pool}, nil
+	begun, err := newConnPool(url, nil, begunConns)
+	if err != nil {
+		return nil, err
+	}
+	pool.dial, begun.dial = zone.Dial, zone.Dial
+	return &Front{URL: url, pool: pool, begun: begun}, nil
 }
 
 // Close closes its connections.
-func (f *Front) Close() { f.pool.close() }
+func (f *Front) Close() {
+	f.pool.close()
+	f.begun.close()
+}
 
 // Execute is the client's execute().
 func (f *Front) Execute(t *Tenant, s client.Statement) (Result, error) {
-	return call(f, t, func(b []byte) []byte { return appendExecute(b, s) }, decodeExecute)
+	return call(f, f.pool, t, func(b []byte) []byte { return appendExecute(b, s) }, decodeExecute)
 }
 
 // Batch is the client's batch(), in the mode "write".
 func (f *Front) Batch(t *Tenant, statements []client.Statement) ([]Result, error) {
-	return call(f, t, func(b []byte) []byte { return appendBatch(b, statements) },
+	return call(f, f.pool, t, func(b []byte) []byte { return appendBatch(b, statements) },
 		func(body []byte) ([]Result, error) { return decodeBatch(body, len(statements)) })
 }
 
@@ -57,18 +70,25 @@ type Transaction struct {
 // Begin sends nothing yet.
 func (f *Front) Begin(t *Tenant) *Transaction { return &Transaction{front: f, tenant: t} }
 
+func (tx *Transaction) pool() *connPool {
+	if tx.baton == "" {
+		return tx.front.pool
+	}
+	return tx.front.begun
+}
+
 // Execute makes one round trip.
 func (tx *Transaction) Execute(s client.Statement) (Result, error) {
-	return call(tx.front, tx.tenant, func(b []byte) []byte { return tx.appendExecute(b, s) }, tx.decodeExecute)
+	return call(tx.front, tx.pool(), tx.tenant, func(b []byte) []byte { return tx.appendExecute(b, s) }, tx.decodeExecute)
 }
 
 // End sends COMMIT or ROLLBACK.
 func (tx *Transaction) End(sql string) error {
-	_, err := call(tx.front, tx.tenant, func(b []byte) []byte { return tx.appendEnd(b, sql) }, decodeExecute)
+	_, err := call(tx.front, tx.pool(), tx.tenant, func(b []byte) []byte { return tx.appendEnd(b, sql) }, decodeExecute)
 	return err
 }
 
-func call[T any](f *Front, t *Tenant, encode func([]byte) []byte, decode func([]byte) (T, error)) (none T, _ error) {
+func call[T any](f *Front, pool *connPool, t *Tenant, encode func([]byte) []byte, decode func([]byte) (T, error)) (none T, _ error) {
 	body, answer := bytebufferpool.Get(), fasthttp.AcquireResponse()
 	defer bytebufferpool.Put(body)
 	defer fasthttp.ReleaseResponse(answer)
@@ -80,7 +100,7 @@ func call[T any](f *Front, t *Tenant, encode func([]byte) []byte, decode func([]
 		}
 		return decode(local)
 	}
-	err := f.pool.exchange(context.Background(), t, "", body.B, answer)
+	err := pool.exchange(context.Background(), t, "", body.B, answer)
 	switch {
 	case errors.Is(err, errNotSent):
 		return none, err
