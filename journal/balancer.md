@@ -88,7 +88,7 @@ By the code, a lower limit wouldn't have been enough. Only a worker under 60% co
 | **Shed on the loop's queue, and find room by the machine's idle time** | Chosen |
 
 A worker is full once its jobs have waited 20 ms on average in each of three seconds. It then counts as 100 to 125% used, by the length of that wait, and sheds down to 80% in the next round.
-Any worker without a queue takes its part, up to 85% of its machine. The full one takes nothing for two minutes. A failover's backlog doesn't count, and neither does a worker that gets under a fifth of its cores, which is for [its peers to judge](sick-workers.md).
+Any worker without a queue takes its part, up to 85% of its machine. The full one takes nothing for two minutes. A failover's backlog didn't count [at first](overload-redesign.md), and neither does a worker that gets under a fifth of its cores, which is for [its peers to judge](sick-workers.md).
 A worker that was called slow now needs only 40 s of health once a quarter of the others are over 80% busy. Before, half had to be. Only a unit test covers that.
 
 `paddock bench sick --fault share --cores 6 --tenants 1200 --large-mb 2 --rate 3200 --seconds 30` puts two busy loops on one worker's core. That worker then gets 50% of it, and its jobs wait 100 to 450 ms where the others' wait 0.1, much as on those machines.

@@ -20,6 +20,8 @@ const (
 	sampleEvery = 25 * time.Millisecond
 	// fewestPackets is how many a window needs for its losses to mean anything.
 	fewestPackets = 200
+	// Requests wait for the cores, and not for a disk or a link, if so much of those is in use, or the loop's work waits so long.
+	fullCores, shortOfCores = 0.9, 5 * time.Millisecond
 )
 
 // usage is what the process has used since it started.
@@ -29,13 +31,14 @@ type usage struct {
 	diskBytes int64
 	machine   procfs.CPUStat
 	loop      loop.Totals
+	gateWait  time.Duration
 	peer.Traffic
 }
 
 func (n *Node) usage() usage {
 	var r syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &r) // fails only for a bad argument
-	return usage{time.Now(), time.Duration(r.Utime.Nano() + r.Stime.Nano()), 512 * (r.Inblock + r.Oublock), n.machineCPU(), loop.Measure(), n.peers.Traffic()}
+	return usage{time.Now(), time.Duration(r.Utime.Nano() + r.Stime.Nano()), 512 * (r.Inblock + r.Oublock), n.machineCPU(), loop.Measure(), n.peers.Health().GateWait(), n.peers.Traffic()}
 }
 
 // machineCPU returns how the machine has spent its time, or zeros if that says nothing of the room for
@@ -76,9 +79,14 @@ func (u usage) taken(before usage, cores float64) float64 {
 	return max(cores-((u.cpu-before.cpu).Seconds()+idle)/u.at.Sub(before.at).Seconds(), 0)
 }
 
-// queue returns the mean wait of the loop's work.
+// queue returns the mean wait of the loop's work. While the cores are what requests wait for, that includes their wait at the gates.
 func (u usage) queue(before usage) time.Duration {
-	return (u.loop.Waited - before.loop.Waited) / time.Duration(max(u.loop.Runs-before.loop.Runs, 1))
+	runs := time.Duration(max(u.loop.Runs-before.loop.Runs, 1))
+	queue := (u.loop.Waited - before.loop.Waited) / runs
+	if queue >= shortOfCores || u.since(before).Busy >= fullCores {
+		queue += (u.gateWait - before.gateWait) / runs
+	}
+	return queue
 }
 
 func (u usage) since(before usage) health.Vitals {
@@ -106,11 +114,7 @@ func (n *Node) takeVitals() {
 		if length := time.Since(before.at); length >= health.Window {
 			now := n.usage()
 			table.EndWindow(now.since(before), length)
-			queue := now.queue(before)
-			if table.Recovering() { // a failover's backlog ends by itself
-				queue = 0
-			}
-			n.loads.endWindow(now.taken(before, float64(threads.Cores())), queue)
+			n.loads.endWindow(now.taken(before, float64(threads.Cores())), now.queue(before))
 			before = now
 			n.judge(&judge)
 		}

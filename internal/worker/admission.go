@@ -3,6 +3,7 @@ package worker
 import (
 	"paddock/api"
 	"paddock/internal/base/call"
+	"paddock/internal/base/loop"
 	"paddock/internal/base/pace"
 	"paddock/internal/worker/admit"
 )
@@ -19,23 +20,15 @@ func (w *worker) pool(metric, name string, size int64) *admit.Pool {
 }
 
 func (w *worker) newThrottle() *admit.Throttle {
-	table := w.node.Peers().Health()
-	t := admit.NewThrottle(requestsPerCore*w.budget.cores, table.CommitsQueue, table.Lag)
-	t.Recovering = table.Recovering
+	t := admit.NewThrottle(requestsPerCore*w.budget.cores, w.node.Peers().Health(), admit.Cores{Behind: loop.Behind, Contended: w.engine.Contended})
 	t.Report(w.Node.Metrics)
 	return t
-}
-
-// overloaded hears that a request has to wait at a gate.
-func (w *worker) overloaded() {
-	pace.Clients.Raise(pace.Open)
-	w.node.Peers().Health().NoteQueue()
 }
 
 // guardFront admits the requests of this worker's clients.
 func (w *worker) guardFront(next call.Starter) call.Starter {
 	return &admit.Guard{
-		Next: next, Throttle: w.throttle, Gate: w.throttle.Receiving, Held: w.held, Overloaded: w.overloaded,
+		Next: next, Throttle: w.throttle, Gate: w.throttle.Receiving, Held: w.held,
 		HeldGate: w.throttle.Searching, Patience: w.router.Hold, Closed: w.binding.Wrong, RecentTenants: pace.NewRecentTenants(w.IdleAfter),
 	}
 }
@@ -48,7 +41,7 @@ func (w *worker) held(tenant string) bool {
 // guardWriter admits the requests for this worker's tenants. The host has gates of its own for those that aren't open.
 func (w *worker) guardWriter(next call.Starter) call.Starter {
 	return &admit.Guard{
-		Next: next, Throttle: w.throttle, Gate: w.throttle.Writing, Held: w.host.Opening, Overloaded: w.overloaded, Closed: w.node.Lapsed,
+		Next: next, Throttle: w.throttle, Gate: w.throttle.Writing, Held: w.host.Opening, Closed: w.node.Lapsed,
 		Bodies:      w.pool("forwarded_bodies", "writer's memory for large requests", w.budget.forwarded),
 		SmallBodies: w.pool("small_forwarded_bodies", "writer's memory for requests", w.budget.bodies),
 	}

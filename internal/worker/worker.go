@@ -212,6 +212,7 @@ func (w *worker) openData(context.Context) (err error) {
 	}); err != nil {
 		return err
 	}
+	w.throttle = w.newThrottle()
 	if tunesCollector() {
 		w.tasks.Go(func() { memoryGovernor.followHeap(w.ctx, w.engine.CountUnclaimed) })
 	}
@@ -229,7 +230,7 @@ func (w *worker) startTenants(ctx context.Context) (err error) {
 		Audit: w.events,
 		Node:  w.Node.Name, Storage: w.storage, Pages: w.pages, Keys: w.ring, Engine: w.engine, Converter: w.converter, Sealer: w.sealer, Clock: w.clock,
 		Cluster: w.cluster, Tokens: w.tokens, Plans: hostPlans{w.records, w.eras}, Clients: w.records,
-		Recovering:    w.node.Peers().Health().Recovering,
+		Pressed:       w.throttle.Pressed,
 		ReceiptMemory: w.budget.receipts, CopyMemory: w.budget.copies, TempDir: w.tempDir(), Crowded: w.budget.crowded, Note: w.ledger.Note, Outbox: w.outbox,
 		Ask: func(ctx context.Context, node string, req *call.Request) (call.Answer, error) {
 			return w.router.Ask(ctx, node, req)
@@ -257,7 +258,6 @@ func (w *worker) startTenants(ctx context.Context) (err error) {
 		return w.replicator.Close()
 	})
 
-	w.throttle = w.newThrottle()
 	w.past = w.newPast()
 	w.router = router.New(router.Config{
 		Peers: w.node.Peers(), Local: w.guardWriter(w.past), Locate: w.locate, Member: w.replicator.Route,

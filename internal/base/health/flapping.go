@@ -77,7 +77,7 @@ func (t *Table) heardOthers(p *partner, since time.Duration) bool {
 			heard++
 		}
 	}
-	return heard > 0 && (t.tickAt >= t.overloadedUntil || 2*heard >= others)
+	return heard > 0 && (!t.State().Overloaded() || 2*heard >= others)
 }
 
 // heardAfterGap is called before a heartbeat is noted.

@@ -74,11 +74,11 @@ type beating struct {
 	partners   []*partner // in an order that depends only on the inputs
 	flappingIn []string   // the domains in which they all flap
 
-	tickAt, beatAt, stormUntil  time.Duration
-	overloadedUntil, queueUntil time.Duration
-	excusedAt                   time.Duration // when this worker last had no grounds to accuse anyone
-	accusing                    int           // how many partners the last heartbeats accused
-	changed                     bool
+	tickAt, beatAt, stormUntil time.Duration
+	queueUntil                 time.Duration
+	excusedAt                  time.Duration // when this worker last had no grounds to accuse anyone
+	accusing                   int           // how many partners the last heartbeats accused
+	changed                    bool
 }
 
 type partner struct {
@@ -217,7 +217,7 @@ func (t *Table) Beats(start uint64, full bool, now time.Duration) (due []Beat, c
 		t.noteLapses(p)
 		t.judge(p)
 	}
-	t.noteRecovery()
+	t.tickState()
 	accused := t.accused()
 	toAll := len(accused) > t.accusing || now >= t.beatAt
 	if toAll {
@@ -276,7 +276,7 @@ func (t *Table) noteStorm() {
 	}
 	if len(late) >= max(stormPartners, len(t.partners)/3) && placement.Widespread(t.domainOf(t.self), late, stormDomains) {
 		t.stormUntil = t.tickAt + timing.StormSilence
-		t.overloadedUntil = t.stormUntil
+		t.noteOverload()
 	}
 }
 
@@ -285,17 +285,10 @@ func (t *Table) noteStorm() {
 func (t *Table) CommitsQueue(delay time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.overloadedUntil = t.tickAt + timing.StormSilence
+	t.noteOverload()
 	if delay > timing.Heartbeat {
 		t.queueUntil = t.tickAt + timing.StormSilence
 	}
-}
-
-// Overloaded says whether commits have queued, or there has been a storm, in the last few seconds.
-func (t *Table) Overloaded() bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.tickAt < t.overloadedUntil
 }
 
 func (t *Table) judge(p *partner) {

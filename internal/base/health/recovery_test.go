@@ -19,7 +19,7 @@ func TestARecoveryEndsInTimeThoughPartnersKeepFailing(t *testing.T) {
 				table.Hear(fmt.Sprint(i), Heartbeat{Able: true})
 			}
 		}
-		if table.Recovering() != was {
+		if table.State().Recovering() != was {
 			was, changes = !was, append(changes, now)
 		}
 	}

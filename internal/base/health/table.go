@@ -36,6 +36,7 @@ type Table struct {
 	vitals   atomic.Pointer[Vitals]
 	troubles atomic.Uint32
 	lag      atomic.Int64
+	gauges
 
 	mu    sync.Mutex
 	peers map[string]*peer
@@ -43,7 +44,7 @@ type Table struct {
 	probing
 	beating
 	hearing
-	recovery
+	pressure
 	evidence evidence
 	missing  map[string]absence // the nodes that count as up, but have no session
 }

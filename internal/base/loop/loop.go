@@ -52,6 +52,16 @@ func Block() {
 	}
 }
 
+// Behind returns for how long the oldest job that came by [Go] has been waiting. It takes no lock.
+func Behind() time.Duration {
+	if l := started.Load(); l != nil {
+		if since := time.Duration(l.oldestJob.Load()); since != 0 {
+			return max(clock()-since, 0)
+		}
+	}
+	return 0
+}
+
 // Totals are what the loop has done since the process started.
 type Totals struct {
 	Runs           int64         // of jobs and tasks
@@ -101,6 +111,7 @@ type loop struct {
 	poller     *poller
 	anyActive  atomic.Bool  // so that Block costs an idle loop nothing
 	expectedBy atomic.Int64 // see [Expect]
+	oldestJob  atomic.Int64 // since when it has waited, or 0 if none does
 
 	mu sync.Mutex
 	agenda
@@ -136,6 +147,9 @@ func (l *loop) setActive(runners int) {
 
 // unlockAndSummon sees to it that enough runners look after the work and the sockets.
 func (l *loop) unlockAndSummon(now time.Duration) {
+	if since := int64(l.jobs.since()); since != l.oldestJob.Load() {
+		l.oldestJob.Store(since)
+	}
 	l.unlockAndGet(l.needs(l.backlog(now), l.load.width, threads.Cores(), l.load.full))
 }
 

@@ -171,3 +171,27 @@ func TestAStreamArrivesWholeWithoutBlocking(t *testing.T) {
 		}
 	}
 }
+
+func TestBehindIsTheWaitOfTheOldestJob(t *testing.T) {
+	const jobs = 10_000
+	var ended sync.WaitGroup
+	var longest atomic.Int64
+	ended.Add(jobs)
+	began := time.Now()
+	Go(jobFunc(func() {
+		for range jobs {
+			Go(jobFunc(func() {
+				if wait := int64(Behind()); wait > longest.Load() {
+					longest.Store(wait)
+				}
+				for start := time.Now(); time.Since(start) < 10*time.Microsecond; {
+				}
+				ended.Done()
+			}))
+		}
+	}))
+	ended.Wait()
+	if longest := time.Duration(longest.Load()); longest == 0 || longest > time.Since(began) || Behind() != 0 {
+		t.Errorf("it was up to %v behind, and is %v with nothing left", longest, Behind())
+	}
+}

@@ -21,6 +21,14 @@ func (q *queue) length() int { return len(q.places) - q.next }
 
 func (q *queue) push(job Job, now time.Duration) { q.places = append(q.places, place{job, now}) }
 
+// since returns when the first job came, or 0 if there is none.
+func (q *queue) since() time.Duration {
+	if q.empty() {
+		return 0
+	}
+	return q.places[q.next].since
+}
+
 // waited returns for how long the first job has waited, if there is one.
 func (q *queue) waited(now time.Duration) time.Duration {
 	if q.empty() {

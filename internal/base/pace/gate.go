@@ -17,12 +17,17 @@ type Config struct {
 	// times Span, if later work has been served by then. Otherwise it may stand in a queue that has just formed, and goes by
 	// LongSpan instead, if that is longer. With no Span, it counts until it ends.
 	Span, LongSpan time.Duration
+	// Behind, if set, says for how long work that has entered has now been waiting for a core. That is no wait of its own, so it
+	// doesn't count towards Span: work keeps its place until it has had its core. It must not block.
+	Behind func() time.Duration
 
 	Length int // how many may wait
 	// Standing is the longest wait in a queue that hasn't been empty for [MaxWait].
 	Standing time.Duration
 	// Overdue is the wait after which work is bound only by the ceiling, so that work which must keep up does.
 	Overdue time.Duration
+	// Overfill is the share of its size by which blocking work may go beyond that.
+	Overfill float64
 
 	Tallies    *Tallies // with none, each rank goes in order of arrival
 	LightLimit int      // the least limit for light tenants, while heavy ones ask for too much
@@ -46,6 +51,7 @@ type Gate struct {
 	window    Window
 	queue     queue
 	agedAt    time.Duration
+	behind    time.Duration // as the config said at the last look
 	enteredAt time.Duration // the last that had waited
 	timer     *time.Timer
 	ringAt    time.Duration
@@ -186,9 +192,9 @@ func (g *Gate) ageAt() time.Duration {
 	case !g.ages:
 		return never
 	case c.overtaken || c.old == 0:
-		return g.agedAt + g.span()
+		return g.agedAt + g.behind + g.span()
 	}
-	return g.agedAt + max(g.span(), g.config.LongSpan)
+	return g.agedAt + g.behind + max(g.span(), g.config.LongSpan)
 }
 
 // span is longer at a size below one. Otherwise steps that are slow for want of a core would never rest.
@@ -202,10 +208,13 @@ func (g *Gate) scoutAt() time.Duration {
 	if g.config.LongSpan <= g.config.Span {
 		return never
 	}
-	return g.enteredAt + max(g.config.Span, (g.enteredAt-g.agedAt)/3)
+	return g.enteredAt + g.behind + max(g.config.Span, (g.enteredAt-g.agedAt)/3)
 }
 
 func (g *Gate) age(now time.Duration) {
+	if g.config.Behind != nil {
+		g.behind = g.config.Behind()
+	}
 	if now >= g.ageAt() {
 		g.count.age()
 		g.agedAt = now
@@ -217,6 +226,9 @@ func (g *Gate) next(now time.Duration) *waiter {
 	w, c := g.queue.next(), g.count.load()
 	g.window.running = c.total()
 	if w == nil || g.window.Open(now) || c.total() < g.config.LightLimit && g.queue.favours(w, now) {
+		return w
+	}
+	if w.Blocking && g.config.Overfill > 0 && float64(c.total()) < (1+g.config.Overfill)*g.window.Size() { // the places may all belong to work that waits for it
 		return w
 	}
 	if now >= g.scoutAt() {
@@ -244,7 +256,7 @@ func (g *Gate) settle(now time.Duration) {
 	}
 	decided = g.queue.trim(decided, now)
 	g.publish()
-	if at := g.nextChange(); at < g.ringAt {
+	if at := g.nextChange(now); at < g.ringAt {
 		if g.ringAt = at; g.timer == nil {
 			g.timer = time.AfterFunc(at-now, g.ring)
 		} else {
@@ -258,11 +270,15 @@ func (g *Gate) settle(now time.Duration) {
 }
 
 // nextChange returns when a verdict may be due, if no work comes or goes.
-func (g *Gate) nextChange() time.Duration {
+func (g *Gate) nextChange(now time.Duration) time.Duration {
 	if g.queue.waiting == 0 {
 		return never
 	}
-	at := min(g.ageAt(), g.scoutAt(), g.queue.sweepAt)
+	at := min(g.ageAt(), g.scoutAt())
+	if g.behind > 0 { // those move on with the clock while the cores stand still, and come nearer as they catch up
+		at = now + g.config.Span
+	}
+	at = min(at, g.queue.sweepAt)
 	if len(g.window.resting) > 0 {
 		at = min(at, g.window.resting[0])
 	}

@@ -27,8 +27,9 @@ var (
 
 // A CPU gives long tasks a slot for each core, in the order of its [schedule]. It is safe for concurrent use.
 type CPU struct {
-	busy    func(bool)
-	threads atomic.Int32 // that are tied to tasks
+	busy      func(bool)
+	threads   atomic.Int32 // that are tied to tasks
+	contended atomic.Bool
 
 	mu sync.Mutex
 	schedule
@@ -65,6 +66,9 @@ func (c *CPU) Waiting() int {
 	defer c.mu.Unlock()
 	return c.waiting
 }
+
+// Contended says whether a task of the first level waits for a slot. It takes no lock.
+func (c *CPU) Contended() bool { return c.contended.Load() }
 
 // A Task is one request's use of a CPU, on one goroutine. Times are on the caller's clock.
 type Task struct {
@@ -291,6 +295,7 @@ func (t *Task) End() {
 // unlock passes on the free slots.
 func (c *CPU) unlock() {
 	c.grant(func(j *job) { j.granted <- struct{}{} })
+	c.contended.Store(len(c.levels[0].turns)+len(c.levels[0].resuming) > 0)
 	if !c.watched && (c.waiting > 0 || c.tenants > 0) {
 		c.watched = true
 		go c.watch()

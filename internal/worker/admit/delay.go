@@ -27,7 +27,7 @@ const (
 	// twice what was in use, and twice what the rate of commits would get through within the target.
 	restingLimit = 32
 
-	// overloadLasts is how long after a cut the worker still counts as overloaded.
+	// overloadLasts is how long after a cut the rate of commits is still no calm one.
 	overloadLasts = 2 * time.Second
 	// rateMemory is about how long the rate of commits in calm times is averaged over.
 	rateMemory = 5 * time.Second
@@ -69,7 +69,7 @@ func (r *round) add(wait time.Duration) {
 
 // isOver says whether a commit that has just waited so long ends the round.
 func (r *round) isOver(wait, now time.Duration) bool {
-	count, length := r.count.Load(), (now - time.Duration(r.began.Load())).Abs()
+	count, length := r.count.Load(), now-time.Duration(r.began.Load())
 	return count >= fewestSamples && length >= min(time.Duration(r.length.Load()), 2*wait) && (length >= shortestRound || count >= r.full.Load())
 }
 

@@ -45,8 +45,6 @@ type Guard struct {
 	HeldGate *pace.Gate
 	// RecentTenants, if set, has a request count as a wake if its tenant has had no answer lately.
 	RecentTenants *pace.RecentTenants
-	// Overloaded, if set, is called for each open tenant's request that has to wait.
-	Overloaded func()
 
 	held    counts    // of the requests that wait for a failover or a wake
 	ahead   counts    // of those that go first, since they claim the write turn
@@ -101,7 +99,7 @@ func (g *Guard) choose(tenant string, p *Pass) (*pace.Gate, pace.Rank) {
 	}
 	p.held = g.held.of(p.hash)
 	// The surplus counts, or a flood would all commit at once when its tenant opens.
-	switch surplus, calm := p.held.Add(1) > free, g.Throttle.isCalm(p.began); {
+	switch surplus, calm := p.held.Add(1) > free, !g.Throttle.Overloaded(); {
 	case surplus && calm:
 		return g.Gate, rank
 	case surplus:
@@ -125,8 +123,9 @@ func (g *Guard) charge(req *call.Request, p *Pass) error {
 }
 
 func (g *Guard) queue(req *call.Request, p *Pass, later func(error)) {
-	if p.gate == g.Gate && g.Overloaded != nil {
-		g.Overloaded()
+	if p.gate == g.Gate {
+		pace.Clients.Raise(pace.Open)
+		g.Throttle.health.NoteQueue()
 	}
 	g.Throttle.refresh()
 	since, patience := p.began, cmp.Or(req.Patience, g.Patience, pace.MaxWait)
@@ -135,20 +134,24 @@ func (g *Guard) queue(req *call.Request, p *Pass, later func(error)) {
 	if ahead := g.ahead.of(p.hash); req.SQL.HasTurn() && ahead.CompareAndSwap(0, 1) {
 		work.Blocking, p.ahead = true, ahead
 	}
-	work.Throttled = req.Throttled && (p.gate == g.Gate || !g.Throttle.isCalm(since)) // or its client would hold back open tenants too
-	if g.Throttle.recovering(since) {
+	work.Throttled = req.Throttled && (p.gate == g.Gate || g.Throttle.Overloaded()) // or its client would hold back open tenants too
+	if g.Throttle.health.State().Recovering() {
 		// What a failure has held up is the oldest.
 		work.Rank, work.InOrder, work.Throttled, work.UnderWay = pace.Open, true, false, work.UnderWay || patience < timing.Hold-timing.Silence
 	}
 	p.gate.Queue(work, func(turn pace.Turn, admitted bool) {
 		if !admitted {
-			g.Throttle.shedAt.Store(time.Now().UnixNano())
+			g.Throttle.health.NoteShed()
 			p.release()
 			later(errShed)
 			return
 		}
 		p.turn, p.began = turn, time.Now()
-		req.Patience = max(patience-time.Since(since), time.Millisecond)
+		waited := p.began.Sub(since)
+		if p.gate == g.Gate {
+			g.Throttle.health.NoteWait(waited)
+		}
+		req.Patience = max(patience-waited, time.Millisecond)
 		later(nil)
 	})
 }

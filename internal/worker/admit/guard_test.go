@@ -37,7 +37,7 @@ func (s *server) Start(_ context.Context, req *call.Request, done func(call.Answ
 }
 
 func newGuard(s *server) *Guard {
-	t := NewThrottle(50, nil, func() time.Duration { return 0 })
+	t := NewThrottle(50, newTestHealth(), idleCores)
 	return &Guard{Next: s, Throttle: t, Gate: t.Receiving, HeldGate: t.Searching}
 }
 
@@ -320,7 +320,7 @@ func TestAFailoversRequestsPassThoseOfSleepingTenants(t *testing.T) {
 		g.Held = func(string) bool { return true }
 		submit(g, call.Request{Tenant: "failed"})
 		time.Sleep(time.Second)
-		g.Throttle.cutAt.Store(time.Now().UnixNano()) // so the worker isn't calm
+		g.Throttle.health.CommitsQueue(0) // so the worker isn't calm
 		for i := range 1000 {
 			submit(g, call.Request{Tenant: fmt.Sprint("held", i)})
 		}

@@ -43,16 +43,16 @@ func (c *throttled) keepSending(rate int, lasts time.Duration) {
 }
 
 func behindFailure() (*throttled, *network, *atomic.Bool) {
-	n, failed := new(network), new(atomic.Bool)
-	t := NewThrottle(256, func(time.Duration) {}, func() time.Duration { return 0 })
-	t.Recovering = failed.Load
-	return &throttled{Guard: &Guard{Next: n, Throttle: t, Gate: t.Writing}}, n, failed
+	n, h := new(network), newTestHealth()
+	t := NewThrottle(256, h, idleCores)
+	return &throttled{Guard: &Guard{Next: n, Throttle: t, Gate: t.Writing}}, n, &h.failed
 }
 
 func TestAFailuresBacklogIsServedOldestFirstAndWaitsAtTheGate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, n, failed := behindFailure() // it serves 500 a second
 		failed.Store(true)
+		time.Sleep(timing.GiveUp)
 		for i := range 400 {
 			c.send(fmt.Sprint(i%3*i), timing.GiveUp)
 		}
@@ -72,6 +72,7 @@ func TestAFailureInAFloodDoesNotEndTheShedding(t *testing.T) {
 		c, _, failed := behindFailure()
 		c.keepSending(2000, 3*time.Second)
 		failed.Store(true)
+		c.keepSending(2000, 2*time.Second) // in which the worker notices
 		before := c.refused.Load()
 		if c.keepSending(2000, time.Second); c.refused.Load()-before < 1000 {
 			t.Errorf("it shed %d, and %d before the failure", c.refused.Load()-before, before)

@@ -3,8 +3,8 @@ package admit
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -33,19 +33,23 @@ func (n *network) Start(_ context.Context, _ *call.Request, done func(call.Answe
 // A fleet is four workers on one network.
 type fleet struct {
 	network
-	workers   []*Guard
-	congested atomic.Bool
-	clients   sync.WaitGroup
+	workers []*Guard
+	clients sync.WaitGroup
 }
 
 func newFleet(delay time.Duration) *fleet {
 	f := &fleet{network: network{delay: delay}}
 	for range 4 {
-		t := NewThrottle(512, func(time.Duration) { f.congested.Store(true) }, func() time.Duration { return 0 })
+		t := NewThrottle(512, newTestHealth(), idleCores)
 		writer := &Guard{Next: &f.network, Gate: t.Writing, Throttle: t}
 		f.workers = append(f.workers, &Guard{Next: writer, Throttle: t, Gate: t.Receiving, Patience: 9 * time.Second})
 	}
 	return f
+}
+
+// congested says whether any worker has ever found that commits queue.
+func (f *fleet) congested() bool {
+	return slices.ContainsFunc(f.workers, func(w *Guard) bool { return w.Throttle.health.(*testHealth).congested.Load() })
 }
 
 // offer starts to send so many requests a second in all for five seconds, and returns a way to add up their outcomes.
@@ -118,8 +122,8 @@ func TestADelayThatIsNoQueueRefusesNobody(t *testing.T) {
 					t.Errorf("%s, in period %d: %+v", name, i, o)
 				}
 			}
-			if f.congested.Load() != (from > 0) {
-				t.Errorf("%s: congested is %v", name, f.congested.Load())
+			if f.congested() != (from > 0) {
+				t.Errorf("%s: congested is %v", name, f.congested())
 			}
 		})
 	}
@@ -128,7 +132,6 @@ func TestADelayThatIsNoQueueRefusesNobody(t *testing.T) {
 func TestAWorkerThatLostItsTenantsToADelayForwardsAtFullRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newGuard(nil)
-		g.Throttle.congested = func(time.Duration) {}
 		for _, wait := range []time.Duration{time.Millisecond, 3 * time.Second} {
 			for range 100 {
 				time.Sleep(100 * time.Millisecond)

@@ -96,7 +96,7 @@ func (b *Borrower) Start(ctx context.Context, req *call.Request, done func(call.
 
 // worthOffering says no where a loan, and the copy that an offer asks for, would only add to the load.
 func (b *Borrower) worthOffering() bool {
-	if b.Peers.Health().Overloaded() {
+	if b.Peers.Health().State().Overloaded() {
 		return false
 	}
 	b.mu.Lock()

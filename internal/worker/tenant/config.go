@@ -56,8 +56,8 @@ type Config struct {
 	IdleAfter       time.Duration // without a request until a tenant goes cold; 0 is 2 minutes
 	CheckpointAfter time.Duration // from a commit until its checkpoint, on average; 0 is 10 minutes
 
-	// Recovering, if set, says whether another worker has just failed. It must not block.
-	Recovering func() bool
+	// Pressed, if set, says whether all open transactions should go ahead of other requests. It must not block.
+	Pressed func() bool
 	// Crowded, if set, says whether the worker's memory is too full for more than so many open tenants.
 	Crowded func(open int) bool
 

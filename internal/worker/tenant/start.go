@@ -33,9 +33,9 @@ func (h *Host) Start(ctx context.Context, req *call.Request, done func(call.Answ
 }
 
 // holdsOthersUp says whether a request continues a transaction for whose write turn others are queuing.
-// In a recovery any transaction counts, since its backlog is about to arrive, and each that is open holds a connection.
+// On a worker that is pressed any transaction counts, since each that is open holds a connection.
 func (h *Host) holdsOthersUp(req *call.Request) bool {
-	if req.SQL.InTransaction() && h.cfg.Recovering != nil && h.cfg.Recovering() {
+	if req.SQL.InTransaction() && h.cfg.Pressed != nil && h.cfg.Pressed() {
 		return true
 	}
 	if !req.SQL.HasTurn() {

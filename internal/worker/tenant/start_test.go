@@ -31,12 +31,12 @@ func TestOnlyATransactionThatOthersWaitForGoesFirst(t *testing.T) {
 	<-answered
 }
 
-func TestInARecoveryAnyOpenTransactionGoesFirst(t *testing.T) {
-	for _, recovering := range []bool{false, true} {
-		h := &Host{cfg: Config{Recovering: func() bool { return recovering }}}
+func TestOnAPressedWorkerAnyOpenTransactionGoesFirst(t *testing.T) {
+	for _, pressed := range []bool{false, true} {
+		h := &Host{cfg: Config{Pressed: func() bool { return pressed }}}
 		inside := &call.Request{SQL: hrana.ReadHeader([]byte(`{"baton":"` + string(hrana.Open) + `tx","requests":[]}`))}
-		if !inside.SQL.InTransaction() || h.holdsOthersUp(inside) != recovering || h.holdsOthersUp(new(call.Request)) {
-			t.Errorf("when recovering is %v, the wrong requests go first", recovering)
+		if !inside.SQL.InTransaction() || h.holdsOthersUp(inside) != pressed || h.holdsOthersUp(new(call.Request)) {
+			t.Errorf("when pressed is %v, the wrong requests go first", pressed)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"paddock/internal/base/pace"
+	"paddock/internal/base/timing"
 )
 
 // Each repair takes a tick, and clients feel them all.
@@ -27,5 +28,21 @@ func TestABacklogOfRepairsGivesWayOnlyAsFarAsItEndsInTime(t *testing.T) {
 		if took := a.now - began; (took - want).Abs() > time.Second {
 			t.Errorf("%d repairs took %v, want about %v", tenants, took, want)
 		}
+	}
+}
+
+func TestRepairsThatWerePutOffComeBackAtNoHigherRate(t *testing.T) {
+	a := newScript(t, "a").workers["a"]
+	a.tickTakeovers()
+	s, table := &a.schedule, a.env.Health
+	s.queues[repair], s.counts[repair] = make([]*tenant, 8000), slots[repair]
+	for end := a.now + timing.Recovery; a.now < end; a.now += TickInterval {
+		table.Watch("silent")
+		table.NoteQueue()
+		table.Beats(1, false, a.now)
+		a.tickTakeovers()
+	}
+	if size, enough := a.window(repair).Size(), 8000/float64((backlogTime-2*timing.Silence)/TickInterval); !table.State().Backlogged() || size > enough {
+		t.Errorf("%.1f may start in each tick, where %.1f are enough", size, enough)
 	}
 }

@@ -57,7 +57,7 @@ func (t *Tenure) mayCopy(s *stream, records []Ref) []Ref {
 	if !t.commitsWithout(s) {
 		return records
 	}
-	overloaded := n.env.Health.Overloaded()
+	overloaded := n.env.Health.State().Overloaded()
 	if overloaded && c.credit <= 0 {
 		return nil // its next review asks again
 	}

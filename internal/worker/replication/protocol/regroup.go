@@ -63,7 +63,7 @@ func (n *Node) unpaired(before []lease.Member) int {
 
 // regroup marks a tenure for a repair, if it could have better standbys and the worker has nothing better to do.
 func (n *Node) regroup(t *Tenure) {
-	if !t.settled() || t.closing || t.regrouping || n.schedule.counts[failover] > 0 || n.schedule.counts[repair] > 0 || n.env.Health.Overloaded() {
+	if !t.settled() || t.closing || t.regrouping || n.schedule.counts[failover] > 0 || n.schedule.counts[repair] > 0 || n.env.Health.State().Overloaded() {
 		return
 	}
 	var key [2]string

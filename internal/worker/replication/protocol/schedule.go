@@ -74,15 +74,18 @@ func (n *Node) window(nd need) *pace.Window {
 	return w
 }
 
+// putsOff says whether takeovers of a need must wait for a failure's backlog. A lost zone's repairs are twice as many as its failovers.
+func (n *Node) putsOff(nd need) bool { return nd == repair && n.env.Health.State().Backlogged() }
+
 func (n *Node) hasRoom(nd need) bool {
 	s := &n.schedule
-	if nd == repair && n.env.Health.Backlogged() { // a lost zone's repairs are twice as many as its failovers
+	if n.putsOff(nd) {
 		return false
 	}
 	if nd < request && n.now < s.rushUntil && s.counts[nd] > 0 {
 		return false
 	}
-	if nd == repair && s.counts[nd] >= overloadedRepairs && n.env.Health.Overloaded() {
+	if nd == repair && s.counts[nd] >= overloadedRepairs && n.env.Health.State().Overloaded() {
 		return false
 	}
 	return s.counts[nd] < slots[nd] && n.window(nd).Open(n.now)
@@ -96,6 +99,8 @@ func (n *Node) keepUp(nd need) {
 	s, w := &n.schedule, n.window(nd)
 	if len(s.queues[nd]) == 0 {
 		s.emptyAt[nd] = n.now
+	} else if n.putsOff(nd) { // that time doesn't count, or they would all come back at twice the rate
+		s.emptyAt[nd] += TickInterval
 	}
 	ticksLeft := max((s.emptyAt[nd]+backlogTime-n.now)/TickInterval, 1)
 	w.Widen(min(float64(len(s.queues[nd]))/float64(ticksLeft), w.Ceiling))
