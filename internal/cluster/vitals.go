@@ -20,8 +20,8 @@ const (
 	sampleEvery = 25 * time.Millisecond
 	// fewestPackets is how many a window needs for its losses to mean anything.
 	fewestPackets = 200
-	// Requests wait for the cores, and not for a disk or a link, if so much of those is in use, or the loop's work waits so long.
-	fullCores, shortOfCores = 0.9, 5 * time.Millisecond
+	// Requests wait for the cores, and not for a disk or a link, if those are full, or the loop's work waits so long.
+	shortOfCores = 5 * time.Millisecond
 )
 
 // usage is what the process has used since it started.
@@ -83,7 +83,7 @@ func (u usage) taken(before usage, cores float64) float64 {
 func (u usage) queue(before usage) time.Duration {
 	runs := time.Duration(max(u.loop.Runs-before.loop.Runs, 1))
 	queue := (u.loop.Waited - before.loop.Waited) / runs
-	if queue >= shortOfCores || u.since(before).Busy >= fullCores {
+	if queue >= shortOfCores || u.since(before).Busy >= health.FullCores {
 		queue += (u.gateWait - before.gateWait) / runs
 	}
 	return queue
@@ -110,7 +110,7 @@ func (n *Node) takeVitals() {
 		samples = pulse.Every(n.ctx, sampleEvery)
 	}
 	for due := range samples {
-		table.Waited(health.CPU, time.Since(due))
+		table.Waited(health.CPU, table.Vitals().CoreWait(time.Since(due), loop.Behind(), threads.Cores()))
 		if length := time.Since(before.at); length >= health.Window {
 			now := n.usage()
 			table.EndWindow(now.since(before), length)

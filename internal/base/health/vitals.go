@@ -43,6 +43,19 @@ type Vitals struct {
 // commitWait is about what a commit waits for in all.
 func (v Vitals) commitWait() time.Duration { return v.Wait[CPU] + v.Wait[Disk] + v.Wait[Links] }
 
+// FullCores is the [Vitals.Busy] from which a machine has no time to spare. A node there is starved if it gets under starvedShare
+// of its cores. That is a little more than the least with which the balancer relieves it, so that neither leaves it to the other.
+const FullCores, starvedShare = 0.9, 0.25
+
+// CoreWait returns a sample of the wait for a core, on a node that may use so many, and whose last vitals are v. That is how late a timer
+// was, since a queue of requests is usually of the node's own making. On a starved node it isn't, and a timer goes ahead of it.
+func (v Vitals) CoreWait(timerLate, requestsBehind time.Duration, cores int) time.Duration {
+	if v.Busy >= FullCores && v.Cores < starvedShare*float64(cores) {
+		return max(timerLate, requestsBehind)
+	}
+	return timerLate
+}
+
 // heavyTraffic is so many bytes a second more than others that a node may have slowed its own disk or links.
 const heavyTraffic = 16 << 20
 
