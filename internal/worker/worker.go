@@ -230,7 +230,7 @@ func (w *worker) startTenants(ctx context.Context) (err error) {
 		Audit: w.events,
 		Node:  w.Node.Name, Storage: w.storage, Pages: w.pages, Keys: w.ring, Engine: w.engine, Converter: w.converter, Sealer: w.sealer, Clock: w.clock,
 		Cluster: w.cluster, Tokens: w.tokens, Plans: hostPlans{w.records, w.eras}, Clients: w.records,
-		Pressed:       w.throttle.Pressed,
+		Pressed: w.throttle.Pressed, Inherits: w.node.Peers().Health().NoteInherited,
 		ReceiptMemory: w.budget.receipts, CopyMemory: w.budget.copies, TempDir: w.tempDir(), Crowded: w.budget.crowded, Note: w.ledger.Note, Outbox: w.outbox,
 		Ask: func(ctx context.Context, node string, req *call.Request) (call.Answer, error) {
 			return w.router.Ask(ctx, node, req)

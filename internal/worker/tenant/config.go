@@ -58,6 +58,8 @@ type Config struct {
 
 	// Pressed, if set, says whether all open transactions should go ahead of other requests. It must not block.
 	Pressed func() bool
+	// Inherits, if set, hears of each tenant that a draining worker hands to this one. It must not block.
+	Inherits func()
 	// Crowded, if set, says whether the worker's memory is too full for more than so many open tenants.
 	Crowded func(open int) bool
 
