@@ -208,7 +208,7 @@ func (w *worker) openData(context.Context) (err error) {
 	if w.engine, err = engine.New(engine.Config{
 		BatonKey: token.BatonKey(w.Node.Key()), TempDir: temp, SchemaMemory: w.budget.schemas,
 		Memory: w.budget.idle, BusyMemory: w.budget.sqlite, StatementMemory: w.budget.statement, Overdrawn: memoryGovernor.makeRoomForSQLite,
-		LongWork: threads.LongWork, Clock: w.clock, Metrics: w.Node.Metrics,
+		LongWork: threads.LongWork, Recovering: w.recovering, Clock: w.clock, Metrics: w.Node.Metrics,
 	}); err != nil {
 		return err
 	}
