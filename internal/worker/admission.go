@@ -20,12 +20,10 @@ func (w *worker) pool(metric, name string, size int64) *admit.Pool {
 }
 
 func (w *worker) newThrottle() *admit.Throttle {
-	t := admit.NewThrottle(requestsPerCore*w.budget.cores, w.node.Peers().Health(), loop.Behind)
+	t := admit.NewThrottle(requestsPerCore*w.budget.cores, w.node.Peers().Health(), admit.Cores{Behind: loop.Behind, Contended: w.engine.Contended})
 	t.Report(w.Node.Metrics)
 	return t
 }
-
-func (w *worker) recovering() bool { return w.node.Peers().Health().State().Recovering() }
 
 // guardFront admits the requests of this worker's clients.
 func (w *worker) guardFront(next call.Starter) call.Starter {

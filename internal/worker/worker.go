@@ -208,7 +208,7 @@ func (w *worker) openData(context.Context) (err error) {
 	if w.engine, err = engine.New(engine.Config{
 		BatonKey: token.BatonKey(w.Node.Key()), TempDir: temp, SchemaMemory: w.budget.schemas,
 		Memory: w.budget.idle, BusyMemory: w.budget.sqlite, StatementMemory: w.budget.statement, Overdrawn: memoryGovernor.makeRoomForSQLite,
-		LongWork: threads.LongWork, Recovering: w.recovering, Clock: w.clock, Metrics: w.Node.Metrics,
+		LongWork: threads.LongWork, Clock: w.clock, Metrics: w.Node.Metrics,
 	}); err != nil {
 		return err
 	}
@@ -230,7 +230,7 @@ func (w *worker) startTenants(ctx context.Context) (err error) {
 		Audit: w.events,
 		Node:  w.Node.Name, Storage: w.storage, Pages: w.pages, Keys: w.ring, Engine: w.engine, Converter: w.converter, Sealer: w.sealer, Clock: w.clock,
 		Cluster: w.cluster, Tokens: w.tokens, Plans: hostPlans{w.records, w.eras}, Clients: w.records,
-		Pressed: w.throttle.Pressed, Inherits: w.node.Peers().Health().NoteInherited,
+		Pressed:       w.throttle.Pressed,
 		ReceiptMemory: w.budget.receipts, CopyMemory: w.budget.copies, TempDir: w.tempDir(), Crowded: w.budget.crowded, Note: w.ledger.Note, Outbox: w.outbox,
 		Ask: func(ctx context.Context, node string, req *call.Request) (call.Answer, error) {
 			return w.router.Ask(ctx, node, req)

@@ -43,10 +43,8 @@ func (s State) Overloaded() bool { return s&overloaded != 0 }
 //
 // A recovery begins when a partner goes down, unless the worker is shedding anyway. It lasts for [timing.Recovery], and then until its
 // queue has emptied. Only a flood ends it early. As long again passes before the next, so workers that keep failing don't make it the rule.
-// A drain's tenants leave the same backlog as a failure's, so each of those begins one too. No repair waits for that.
 type pressure struct {
 	recoveredAt     time.Duration // when the last recovery ended, or will unless its backlog lasts
-	inheritsUntil   time.Duration
 	lingersUntil    time.Duration // the latest that it may end
 	queuedUntil     time.Duration
 	sheddingSince   time.Duration
@@ -56,7 +54,7 @@ type pressure struct {
 }
 
 // signs are what a worker has noticed since its last tick.
-type signs struct{ lost, inherited, queued, shed bool }
+type signs struct{ lost, queued, shed bool }
 
 func (p *pressure) beginRecovery(now time.Duration) {
 	if p.recoveredAt == 0 || now >= p.recoveredAt+timing.Recovery {
@@ -77,14 +75,8 @@ func (p *pressure) tick(s signs, now time.Duration) {
 	if s.lost {
 		p.beginRecovery(now)
 	}
-	if s.inherited {
-		if now >= p.lingersUntil {
-			p.flooded = now < p.sheddingUntil
-		}
-		p.inheritsUntil, p.lingersUntil = now+timing.Recovery, now+longestRecovery
-	}
 	p.flooded = p.flooded && now < p.sheddingUntil
-	if now >= max(p.recoveredAt, p.inheritsUntil) && (p.flooded || now >= p.queuedUntil) {
+	if now >= p.recoveredAt && (p.flooded || now >= p.queuedUntil) {
 		p.lingersUntil = min(p.lingersUntil, now)
 	}
 }
@@ -104,14 +96,14 @@ func (p *pressure) stateAt(now time.Duration) (s State) {
 
 // gauges are what the request's path reads and writes of a table, with no lock.
 type gauges struct {
-	state                   atomic.Uint32
-	inherited, queued, shed atomic.Bool // since the last tick
-	gateWait                atomic.Int64
+	state        atomic.Uint32
+	queued, shed atomic.Bool // since the last tick
+	gateWait     atomic.Int64
 }
 
 func (t *Table) tickState() {
 	lost := func(p *partner) bool { return p.Down && t.tickAt-p.Since < timing.Silence && t.watched(p) }
-	t.pressure.tick(signs{slices.ContainsFunc(t.partners, lost), t.inherited.Swap(false), t.queued.Swap(false), t.shed.Swap(false)}, t.tickAt)
+	t.pressure.tick(signs{slices.ContainsFunc(t.partners, lost), t.queued.Swap(false), t.shed.Swap(false)}, t.tickAt)
 	t.state.Store(uint32(t.stateAt(t.tickAt)))
 }
 
@@ -120,11 +112,8 @@ func (t *Table) noteOverload() {
 	t.state.Or(uint32(overloaded))
 }
 
-// State returns the worker's. Like the next five methods, it takes no lock.
+// State returns the worker's. Like the next four methods, it takes no lock.
 func (t *Table) State() State { return State(t.state.Load()) }
-
-// NoteInherited says that a draining worker has handed this one a tenant.
-func (t *Table) NoteInherited() { t.inherited.Store(true) }
 
 // NoteQueue says that a request or a failover has to wait its turn.
 func (t *Table) NoteQueue() { t.queued.Store(true) }

@@ -27,11 +27,9 @@ var (
 
 // A CPU gives long tasks a slot for each core, in the order of its [schedule]. It is safe for concurrent use.
 type CPU struct {
-	// Recovering, if it is set before any use, says whether the worker is. It must not block.
-	Recovering func() bool
-
-	busy    func(bool)
-	threads atomic.Int32 // that are tied to tasks
+	busy      func(bool)
+	threads   atomic.Int32 // that are tied to tasks
+	contended atomic.Bool
 
 	mu sync.Mutex
 	schedule
@@ -68,6 +66,9 @@ func (c *CPU) Waiting() int {
 	defer c.mu.Unlock()
 	return c.waiting
 }
+
+// Contended says whether a task of the first level waits for a slot. It takes no lock.
+func (c *CPU) Contended() bool { return c.contended.Load() }
 
 // A Task is one request's use of a CPU, on one goroutine. Times are on the caller's clock.
 type Task struct {
@@ -113,10 +114,7 @@ func (t *Task) Due(now time.Duration) bool { return now-t.since >= Quantum }
 
 // Long says whether a task that is due has really been computing. Otherwise it has waited for storage or been kept from its
 // core, as all are on a busy worker, and mustn't queue with reports for that.
-func (t *Task) Long(now time.Duration) bool {
-	t.proof.cold = t.cpu.Recovering != nil && t.cpu.Recovering()
-	return t.proof.enough(now, t.stalls.Load(), threadTime)
-}
+func (t *Task) Long(now time.Duration) bool { return t.proof.enough(now, t.stalls.Load(), threadTime) }
 
 // Since returns how long ago the task's quantum began.
 func (t *Task) Since(now time.Duration) time.Duration { return now - t.since }
@@ -297,6 +295,7 @@ func (t *Task) End() {
 // unlock passes on the free slots.
 func (c *CPU) unlock() {
 	c.grant(func(j *job) { j.granted <- struct{}{} })
+	c.contended.Store(len(c.levels[0].turns)+len(c.levels[0].resuming) > 0)
 	if !c.watched && (c.waiting > 0 || c.tenants > 0) {
 		c.watched = true
 		go c.watch()

@@ -36,4 +36,4 @@ func (h *testHealth) CommitsQueue(delay time.Duration) {
 	h.Table.CommitsQueue(delay)
 }
 
-func idleCores() time.Duration { return 0 }
+var idleCores = Cores{Behind: func() time.Duration { return 0 }, Contended: func() bool { return false }}

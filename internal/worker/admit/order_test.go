@@ -80,15 +80,13 @@ func TestOnlyTimeOnACoreMakesATaskLong(t *testing.T) {
 		used            time.Duration // by the thread, in each lap
 		stalls, threads int           // new ones, likewise
 		longAfter       int
-		cold            bool
 	}{
 		"computing":                         {used: lap, longAfter: 2},
-		"computing in a recovery":           {used: lap, cold: true, longAfter: 5},
 		"kept from its core":                {used: provenAfter / 20, longAfter: 21},
 		"waiting for pages, as others run":  {used: lap, stalls: 1, longAfter: provenLooks},
 		"on another thread after each wait": {used: lap, threads: 1, longAfter: provenLooks},
 	} {
-		p := proof{cold: c.cold}
+		var p proof
 		looks := 1
 		for !p.enough(time.Duration(looks)*lap, int32(looks*c.stalls), func() (int, time.Duration) { return 1 + looks*c.threads, time.Duration(looks) * c.used }) {
 			looks++

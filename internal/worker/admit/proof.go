@@ -5,10 +5,7 @@ import "time"
 const (
 	// A task is long once it has been seen to use provenAfter of a core, which is measured in laps of at least shortestLap.
 	provenAfter, shortestLap = Quantum / 2, Quantum / 4
-	// In a recovery it takes coldAfter, which is more than a cold tenant's statements need. In the slots' queue those would wait behind all
-	// short ones, by the hundred, each with a connection. Their SQL would also pass for long, and have every tenant queue for a slot.
-	coldAfter = 10 * Quantum
-	// A task that has looked this often is long too, since a scan may wait for storage in every lap.
+	// So is one that has looked this often, since a scan may wait for storage in every lap.
 	provenLooks = 1024
 )
 
@@ -17,7 +14,6 @@ const (
 type proof struct {
 	used  time.Duration
 	looks int
-	cold  bool // the worker is recovering
 
 	// When the lap began.
 	at, threadAt time.Duration
@@ -26,11 +22,7 @@ type proof struct {
 }
 
 func (p *proof) enough(now time.Duration, stalls int32, threadTime func() (thread int, used time.Duration)) bool {
-	needed := provenAfter
-	if p.cold {
-		needed = coldAfter
-	}
-	if p.looks++; p.used >= needed || p.looks >= provenLooks {
+	if p.looks++; p.used >= provenAfter || p.looks >= provenLooks {
 		return true
 	}
 	if p.looks == 1 || now-p.at >= shortestLap {
@@ -40,5 +32,5 @@ func (p *proof) enough(now time.Duration, stalls int32, threadTime func() (threa
 		}
 		p.at, p.threadAt, p.thread, p.stalls = now, used, thread, stalls
 	}
-	return p.used >= needed
+	return p.used >= provenAfter
 }

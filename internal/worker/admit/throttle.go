@@ -42,6 +42,12 @@ type Health interface {
 	NoteShed()
 }
 
+// Cores say what waits for a worker's cores. Neither function blocks.
+type Cores struct {
+	Behind    func() time.Duration // for how long the oldest request that hasn't begun has waited for one
+	Contended func() bool          // a statement that has only just begun waits for a slot
+}
+
 // A Throttle has a worker's gates for requests, and narrows them while commits wait too long, by its [delayLaw].
 // It is safe for concurrent use. An answer takes its mutex only to end a round of the law.
 type Throttle struct {
@@ -50,7 +56,7 @@ type Throttle struct {
 	Writing   *pace.Gate // for the requests of its open tenants
 
 	health  Health
-	behind  func() time.Duration
+	cores   Cores
 	born    time.Time
 	notedAt atomic.Int64 // about when the last commit ended
 
@@ -59,19 +65,27 @@ type Throttle struct {
 }
 
 // NewThrottle returns a Throttle that keeps at most so many of its clients' requests under way.
-// behind says for how long the oldest request that hasn't begun has waited for a core, and must not block.
-func NewThrottle(most int, h Health, behind func() time.Duration) *Throttle {
-	t := &Throttle{health: h, behind: behind, born: time.Now(), law: delayLaw{most: float64(most), limit: float64(min(most, restingLimit))}}
+func NewThrottle(most int, h Health, cores Cores) *Throttle {
+	t := &Throttle{health: h, cores: cores, born: time.Now(), law: delayLaw{most: float64(most), limit: float64(min(most, restingLimit))}}
 	newGate := func(tallies *pace.Tallies, behind func() time.Duration) *pace.Gate {
 		return pace.NewGate(pace.Config{
 			Limits: pace.Fixed(1), Span: leastSpan, LongSpan: longSpan, Behind: behind, Standing: standingWait, Overfill: 1, Tallies: tallies,
 		})
 	}
 	clients := pace.NewTallies(1 << 16)
-	t.Receiving, t.Searching, t.Writing = newGate(clients, nil), newGate(clients, nil), newGate(pace.NewTallies(1<<16), behind)
+	t.Receiving, t.Searching, t.Writing = newGate(clients, nil), newGate(clients, nil), newGate(pace.NewTallies(1<<16), t.behind)
 	t.law.beginRound(t.now())
 	t.resize()
 	return t
+}
+
+// behind is the writer's gate's [pace.Config.Behind]. A statement that waits for a slot is usually a report, which must leave its place
+// to others. In a recovery it is a cold tenant's, and hundreds of those would each hold a connection.
+func (t *Throttle) behind() time.Duration {
+	if t.health.State().Recovering() && t.cores.Contended() {
+		return max(t.cores.Behind(), longSpan)
+	}
+	return t.cores.Behind()
 }
 
 // at returns a time for the law. It began at the time of day, and follows no step of that.
@@ -148,7 +162,7 @@ func (t *Throttle) add(wait, at time.Duration) {
 // Pressed says whether so many requests wait, or are about to, that open transactions had better go ahead of them. Each statement of one
 // would otherwise wait for all the others. Hundreds would then be open, whose connections take the pages' memory and slow everything more.
 func (t *Throttle) Pressed() bool {
-	return t.health.State().Recovering() || t.behind() > pressedAfter
+	return t.health.State().Recovering() || t.cores.Behind() > pressedAfter
 }
 
 // Overloaded says whether commits have lately waited too long, or the links lag.

@@ -51,10 +51,8 @@ type Config struct {
 	Overdrawn func(bytes int64)
 	// LongWork, if set, hears when long statements begin to run, and when there are no more.
 	LongWork func(bool)
-	// Recovering, if set, says whether the worker is, and so has many cold tenants. It must not block.
-	Recovering func() bool
-	Clock      *clock.Clock // gives SQL its 'now'; this machine's if nil
-	Metrics    prometheus.Registerer
+	Clock    *clock.Clock // gives SQL its 'now'; this machine's if nil
+	Metrics  prometheus.Registerer
 }
 
 // Limits bound what one tenant's SQL may use. A zero field takes its default.
@@ -204,7 +202,6 @@ func New(cfg Config) (*Engine, error) {
 		born:    time.Now(),
 		stop:    stop,
 	}
-	e.cpu.Recovering = cfg.Recovering
 	e.metrics = newMetrics(cfg.Metrics, e)
 	go e.tend(ctx)
 	return e, nil

@@ -57,6 +57,9 @@ func (req *Request) Stalled() {
 	req.task.Stall()
 }
 
+// Contended says whether a statement that has only just begun waits for a core.
+func (e *Engine) Contended() bool { return e.cpu.Contended() }
+
 // Lasting says whether SQL is under way that would lose much by starting again.
 func (d *Database) Lasting() bool { return d.share.Lasting() }
 

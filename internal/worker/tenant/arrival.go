@@ -13,7 +13,6 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/hint"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/loop"
 	"paddock/internal/base/pace"
 	"paddock/internal/storage"
 )
@@ -52,7 +51,7 @@ func newArrivals(cores int) *arrivals {
 		looks:     pace.NewGate(pace.Config{Limits: pace.Fixed(lookWidth)}),
 		mostWakes: int64(wakesPerCore * min(cores, 16)),
 		slept:     hint.New[string, struct{}](1 << 16),
-		failovers: pace.NewGate(pace.Config{Limits: pace.Limits{Floor: 16 * n, Usual: 32 * n, Ceiling: 128 * n}, Span: arrivalSpan, Behind: loop.Behind, Overdue: pace.MaxWait / 2}),
+		failovers: pace.NewGate(pace.Config{Limits: pace.Limits{Floor: 16 * n, Usual: 32 * n, Ceiling: 128 * n}, Span: arrivalSpan, Overdue: pace.MaxWait / 2}),
 		wakes:     pace.NewGate(pace.Config{Limits: pace.Limits{Floor: 2 * n, Usual: 4 * n, Ceiling: 64 * n}, Span: arrivalSpan}),
 	}
 }

@@ -56,10 +56,8 @@ type Config struct {
 	IdleAfter       time.Duration // without a request until a tenant goes cold; 0 is 2 minutes
 	CheckpointAfter time.Duration // from a commit until its checkpoint, on average; 0 is 10 minutes
 
-	// Pressed, if set, says whether many requests wait for the cores, or are about to. It must not block.
+	// Pressed, if set, says whether all open transactions should go ahead of other requests. It must not block.
 	Pressed func() bool
-	// Inherits, if set, hears of each tenant that a draining worker hands to this one. It must not block.
-	Inherits func()
 	// Crowded, if set, says whether the worker's memory is too full for more than so many open tenants.
 	Crowded func(open int) bool
 

@@ -76,9 +76,6 @@ func (h *Host) receive(ctx context.Context, a *attempt) (call.Answer, error) {
 	if !o.takeOver {
 		return call.Answer{}, h.cfg.Pages.Warm(ctx, a.Tenant, o.head, o.hints)
 	}
-	if from := h.replicator.Route(a.Tenant).Writer; h.cfg.Inherits != nil && slices.ContainsFunc(*h.fleet.Load(), func(w replication.Worker) bool { return w.Name == from && w.Draining }) {
-		h.cfg.Inherits()
-	}
 	h.successors.Delete(a.Tenant) // it may be coming straight back
 	if _, err := h.replicator.Take(ctx, a.Tenant, o.head.Lease); err != nil {
 		return call.Answer{}, err

@@ -74,14 +74,13 @@ func (a *attempt) Run() {
 
 // arrive serves a request that may have to wait for its tenant. One that was taken over warm will wait for no page, so the request goes back
 // to the loop. As goroutines, a failover's thousands would keep the loop's runners from the cores and from the replicator's mutex.
-// On a worker that is pressed any goes back, or they would all run at once, each with a connection, and no gate would see them wait.
 func (a *attempt) arrive() {
 	if a.Op.Pipeline() {
 		if err := a.wake(a.caller); err != nil {
 			a.leave(outcome{}, err)
 			return
 		}
-		if a.t.data.Load().adopted || a.host.pressed() {
+		if a.t.data.Load().adopted {
 			loop.Go(a)
 			return
 		}

@@ -35,7 +35,7 @@ func (h *Host) Start(ctx context.Context, req *call.Request, done func(call.Answ
 // holdsOthersUp says whether a request continues a transaction for whose write turn others are queuing.
 // On a worker that is pressed any transaction counts, since each that is open holds a connection.
 func (h *Host) holdsOthersUp(req *call.Request) bool {
-	if req.SQL.InTransaction() && h.pressed() {
+	if req.SQL.InTransaction() && h.cfg.Pressed != nil && h.cfg.Pressed() {
 		return true
 	}
 	if !req.SQL.HasTurn() {
@@ -48,8 +48,6 @@ func (h *Host) holdsOthersUp(req *call.Request) bool {
 	d := t.data.Load()
 	return d != nil && d.sql.Contended()
 }
-
-func (h *Host) pressed() bool { return h.cfg.Pressed != nil && h.cfg.Pressed() }
 
 // Serve implements [call.Server].
 func (h *Host) Serve(ctx context.Context, req *call.Request) (call.Answer, error) {

@@ -46,7 +46,7 @@ type job struct {
 // newWorker returns one that ticks until ctx ends.
 func newWorker(ctx context.Context, seed uint64) *worker {
 	w := &worker{health: health.New("self", nil), began: time.Now(), random: rand.New(rand.NewPCG(seed, 1)), speed: 1, cold: map[string]bool{}}
-	t := admit.NewThrottle(mostUnderWay, w.health, w.behind)
+	t := admit.NewThrottle(mostUnderWay, w.health, admit.Cores{Behind: w.behind, Contended: func() bool { return false }})
 	w.Guard = &admit.Guard{Next: loop{w}, Throttle: t, Gate: t.Writing}
 	go func() {
 		for ; ctx.Err() == nil; time.Sleep(25 * time.Millisecond) {
