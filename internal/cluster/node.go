@@ -269,7 +269,7 @@ func (n *Node) rebuild() {
 		view.Members = slices.DeleteFunc(view.Members, func(m Member) bool {
 			return m.Role == Coordinator && !m.Up() && !slices.Contains(n.config.Coordinators, m.Name) // no longer wanted
 		})
-		takeOutSlow(view.Members, n.Level().Now() >= level.Fifth)
+		takeOutSlow(view.Members)
 		if view.Live == old.Live && slices.EqualFunc(view.Members, old.Members, Member.equal) {
 			return old
 		}

@@ -96,18 +96,14 @@ func nextTurn(members []Member) (turn uint64) {
 }
 
 // takeOutSlow puts [health.Verdicts] in place of the members' complaints.
-// All nodes must come to the same ones, so they count the workers that are down only from the level at which all do.
-func takeOutSlow(members []Member, countDown bool) {
+func takeOutSlow(members []Member) {
 	var running []health.Announcement
-	down := 0
 	for _, m := range members {
 		if m.Role == Worker && m.Up() {
 			running = append(running, health.Announcement{Name: m.Name, Domain: m.Domain, AtWork: m.State == Up, Complaints: m.allComplaints()})
-		} else if m.Role == Worker && countDown {
-			down++
 		}
 	}
-	verdicts := health.Verdicts(running, down)
+	verdicts := health.Verdicts(running)
 	for i := range members {
 		m := &members[i]
 		m.Complaints = nil

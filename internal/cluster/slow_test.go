@@ -20,7 +20,7 @@ func TestSlowWorkersLeaveTwoThirdsAtWorkInTwoDomains(t *testing.T) {
 				members[i].Slow, members[i].SlowTurn = "slow", random.Uint64N(100)
 			}
 		}
-		takeOutSlow(members, true)
+		takeOutSlow(members)
 		count, domains := map[State]int{}, map[string]bool{}
 		for _, m := range members {
 			count[m.State]++
@@ -47,7 +47,7 @@ func TestAWorkerThatIsOutStaysOutWhenAnotherTurnsSlow(t *testing.T) {
 		{Name: "b", Role: Worker, State: Up, Domain: "b", Slow: "earlier", SlowTurn: 1},
 		{Name: "c", Role: Worker, State: Up, Domain: "c"},
 	}
-	takeOutSlow(members, true)
+	takeOutSlow(members)
 	if members[0].State != Up || members[1].State != Slow {
 		t.Errorf("%+v", members)
 	}
@@ -59,7 +59,7 @@ func TestALargeFleetKeepsNineTenthsAtWork(t *testing.T) {
 		for i := range members {
 			members[i] = Member{Name: fmt.Sprint(i), Role: Worker, State: Up, Domain: fmt.Sprint(i), Slow: "overloaded", SlowTurn: 1}
 		}
-		takeOutSlow(members, true)
+		takeOutSlow(members)
 		if out := len(slices.DeleteFunc(members, func(m Member) bool { return m.State != Slow })); out != want {
 			t.Errorf("%d of %d slow workers are out, not %d", out, workers, want)
 		}
@@ -77,7 +77,7 @@ func TestAWorkerThatCrawlsTakesThePlaceOfOneThatIsOnlySlow(t *testing.T) {
 	for _, crawling := range []bool{false, true} {
 		n.announceSpeed("later", crawling, false)
 		now := []Member{members[0], n.member(), members[2]}
-		if takeOutSlow(now, true); (now[1].State == Slow) != crawling || (now[0].State == Slow) == crawling {
+		if takeOutSlow(now); (now[1].State == Slow) != crawling || (now[0].State == Slow) == crawling {
 			t.Errorf("crawling is %v: %+v", crawling, now)
 		}
 	}
@@ -94,7 +94,7 @@ func TestAZoneThatFlapsGoesOutWhole(t *testing.T) {
 			}
 			members = append(members, m)
 		}
-		takeOutSlow(members, true)
+		takeOutSlow(members)
 		var out [3]int
 		for i, m := range members {
 			if m.State == Slow {
@@ -119,7 +119,7 @@ func TestAViewHasVerdictsInPlaceOfComplaints(t *testing.T) {
 			}
 			view.Members = append(view.Members, heard)
 		}
-		takeOutSlow(view.Members, true)
+		takeOutSlow(view.Members)
 		if a, placed := view.Members[0], view.Fleet()[0]; a.State != Slow || a.Slow != "its fsyncs" || !placed.Slow || placed.Crawls != live || view.Members[1].Complaints != nil {
 			t.Errorf("the view is %+v, and its fleet begins with %+v", view, placed)
 		}

@@ -120,7 +120,7 @@ func (f *fleet) run(length time.Duration) {
 			w.JudgePartners(described, f.now)
 			announced = append(announced, Announcement{w.Name, w.Domain, true, w.Complaints(1)})
 		}
-		verdicts := Verdicts(announced, 0)
+		verdicts := Verdicts(announced)
 		for i := range f.workers {
 			f.workers[i].Slow = verdicts[f.workers[i].Name].Out
 			if _, before := f.evicted[i]; f.workers[i].Slow && !before {

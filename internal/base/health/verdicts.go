@@ -36,10 +36,7 @@ type Verdict struct {
 //
 // A large fleet keeps nine tenths. Where more are slow, the load is the likely cause, and the others would be next.
 // That doesn't hold for the zone in which the most crawl. If that flaps, it even goes out as long as half of the workers are left.
-//
-// Of those that are slow but don't crawl, it leaves two thirds of the whole fleet, in which so many more are down. Otherwise they would go out
-// just when a lost zone's load has come to the rest.
-func Verdicts(running []Announcement, down int) map[string]Verdict {
+func Verdicts(running []Announcement) map[string]Verdict {
 	slow := convict(running)
 	working, inDomain := 0, map[string]int{}
 	for _, w := range running {
@@ -58,7 +55,6 @@ func Verdicts(running []Announcement, down int) map[string]Verdict {
 		}
 		withZone := s.Crawls && placement.Zone(s.Domain) == zone && (working > twoThirds || s.Why == Flaps && 2*(working-1) >= len(running))
 		out := s.AtWork && (working > fewest || withZone) && left >= 2
-		out = out && (s.Crawls || 3*(working-1) >= 2*(len(running)+down))
 		if verdicts[s.Name] = (Verdict{s.Complaint, out}); out {
 			working, domains = working-1, left
 			inDomain[s.Domain]--

@@ -47,21 +47,9 @@ func TestAVerdictTakesComplaintsFromTwoMachinesAndMostZones(t *testing.T) {
 		{hosts, "b c i", "slow"},
 	} {
 		running := accusing(c.workers, c.complaints)
-		v := Verdicts(running, 0)[running[0].Name]
+		v := Verdicts(running)[running[0].Name]
 		if got := v.Why + map[bool]string{true: "!"}[v.Crawls]; got != c.want || v.Out != (got != "") {
 			t.Errorf("among %s, the complaints of %s give %+v", c.workers, c.complaints, v)
-		}
-	}
-}
-
-func TestWhileAZoneRestartsOnlyAWorkerThatCrawlsGoesOut(t *testing.T) {
-	const others, zone = "a/1 a/2 a/3 a/4 b/1 b/2 b/3 b/4", " c/1 c/2 c/3 c/4"
-	if !Verdicts(accusing(others+zone, "b/1 c/1"), 0)["a/1"].Out {
-		t.Error("it stays at work in a whole fleet")
-	}
-	for complaints, want := range map[string]bool{"b/1 b/2": false, "b/1! b/2!": true} {
-		if v := Verdicts(accusing(others, complaints), 4)["a/1"]; v.Why == "" || v.Out != want {
-			t.Errorf("with a zone down, the complaints of %s give %+v", complaints, v)
 		}
 	}
 }

@@ -59,7 +59,7 @@ func (w *world) verdicts() map[string]health.Verdict {
 			running = append(running, health.Announcement{Name: k.name, Domain: k.domain, AtWork: !k.draining, Complaints: k.complaints})
 		}
 	}
-	return health.Verdicts(running, len(w.workers)-len(running))
+	return health.Verdicts(running)
 }
 
 func (w *world) markSlow(fleet []protocol.Worker) {
