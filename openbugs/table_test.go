@@ -65,12 +65,16 @@ var open = []bug{
 	{"upgrade-changes-abs-of-negative-zero", always, 1, 5},
 }
 
+const loadedFleet = "it needs six workers at 60% of their measured peak, on ten cores that nothing else uses"
+
 // untested are the open bugs that have no case, with the reason.
 var untested = map[string]string{
-	"curl-follows-redirect-to-another-path":     "it depends on the release of curl that the machine has",
-	"framework-repeats-migration-after-outage":  "it needs Eloquent, so TestEloquentStillRepeatsAMigrationWhoseRecordWasLost in clients/c/test shows it",
-	"idle-connections-close-at-the-limit":       "it needs a send in the instant of the close; the tests of internal/base/httpconn show the close",
-	"paused-standby-holds-writes-for-a-second":  "it needs a proxy in a standby's zone, and tells a second from a third of one, which busy cores blur",
-	"starved-fleet-refuses-after-losing-a-zone": "it was seen only on a dozen starved machines",
-	"swamped-group-recovers-slowly":             "it needs minutes of load on three cores, and on busy ones a case could fail in its set-up",
+	"curl-follows-redirect-to-another-path":             "it depends on the release of curl that the machine has",
+	"framework-repeats-migration-after-outage":          "it needs Eloquent, so TestEloquentStillRepeatsAMigrationWhoseRecordWasLost in clients/c/test shows it",
+	"idle-connections-close-at-the-limit":               "it needs a send in the instant of the close; the tests of internal/base/httpconn show the close",
+	"paused-standby-holds-writes-for-a-second":          "it needs a proxy in a standby's zone, and tells a second from a third of one, which busy cores blur",
+	"starved-fleet-refuses-after-losing-a-zone":         loadedFleet,
+	"empty-worker-idles-while-a-zones-survivors-refuse": loadedFleet,
+	"starved-worker-is-neither-relieved-nor-evicted":    loadedFleet,
+	"swamped-group-recovers-slowly":                     "it needs minutes of load on three cores, and on busy ones a case could fail in its set-up",
 }

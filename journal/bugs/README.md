@@ -16,7 +16,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [backups](#backups) | 67 | 39 | 10 | 25 | 14 | 10 | 0 |
 | [replication](#replication) | 17 | 3 | 1 | 21 | 3 | 7 | 3 |
 | [storage](#storage) | 30 | 7 | 11 | 46 | 6 | 12 | 4 |
-| [cluster](#cluster) | 6 | 4 | 0 | 33 | 1 | 4 | 2 |
+| [cluster](#cluster) | 6 | 4 | 0 | 36 | 1 | 4 | 4 |
 | [access](#access) | 7 | 6 | 50 | 7 | 11 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 45 | 11 | 7 | 2 |
 | [clients](#clients) | 57 | 66 | 3 | 39 | 40 | 16 | 26 |
@@ -910,12 +910,14 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage, **open** | [A replaced host that starts while it is cut off from the whole cluster can later end its replacement](cut-off-host-ousts-its-replacement.md) |
 | outage | [One flipped bit in a head could raise the level](damaged-settings-raise-the-level.md) |
 | outage | [A record with no change raised the level](empty-change-raises-the-level.md) |
+| outage, **open** | [An empty worker idles while a zone's survivors refuse requests](empty-worker-idles-while-a-zones-survivors-refuse.md) |
 | outage | [A worker dropped its warrant before it had a new one](failed-write-drops-the-warrant.md) |
 | outage | [After a failover, commits were acknowledged on the disks of one zone alone](failover-keeps-standby-in-own-zone.md) |
 | outage | [One node on another cluster's directory stops both clusters, if they share a secret](foreign-directory-joins-two-clusters.md) |
 | outage | [One store on another cluster's directory adds that cluster's workers to this one](foreign-store-adds-workers.md) |
 | outage | [Forwarding through any worker collapses at 1,000 workers](forwarding-collapses-at-size.md) |
 | outage | [A worker that has only just got ready doesn't outlast an outage of storage](fresh-worker-has-no-warrant.md) |
+| outage | [A worker whose cores are full admits requests without bound](gate-empties-into-the-loop.md) |
 | outage | [A few seconds of connection resets stalled tenants for 30 s after the fault](half-open-handshake-stalls-tenants.md) |
 | outage | [The cluster's level rises by itself in the middle of an upgrade](hash-of-settings-raises-the-level.md) |
 | outage | [Heartbeats alone kept a writer that could commit nothing](heartbeats-alone-keep-a-writer.md) |
@@ -935,6 +937,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [One worker that returned after a recovery stopped every worker](returning-worker-stops-whole-cluster.md) |
 | outage | [A silent zone costs a very busy fleet waits of about 5 s, and refusals](silent-zone-overloads-survivors.md) |
 | outage, **open** | [On starved machines, a zone's loss or restart overloads the rest](starved-fleet-refuses-after-losing-a-zone.md) |
+| outage, **open** | [A worker that loses most of its CPU is relieved too late](starved-worker-is-neither-relieved-nor-evicted.md) |
 | outage | [A cluster of three zones kept all of a tenant's copies in one](three-zones-kept-all-copies-in-one.md) |
 | outage | [A replaced host ended a replacement that it couldn't reach](unheard-replacement-is-ousted.md) |
 | outage | [A worker didn't start if the first copy of its label couldn't be read](unreadable-label-stops-worker.md) |
