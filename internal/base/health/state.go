@@ -103,7 +103,7 @@ type gauges struct {
 
 func (t *Table) tickState() {
 	lost := func(p *partner) bool { return p.Down && t.tickAt-p.Since < timing.Silence && t.watched(p) }
-	t.pressure.tick(signs{slices.ContainsFunc(t.partners, lost), t.queued.Swap(false), t.shed.Swap(false)}, t.tickAt)
+	t.tick(signs{slices.ContainsFunc(t.partners, lost), t.queued.Swap(false), t.shed.Swap(false)}, t.tickAt)
 	t.state.Store(uint32(t.stateAt(t.tickAt)))
 }
 

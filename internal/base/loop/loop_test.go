@@ -185,6 +185,7 @@ func TestBehindIsTheWaitOfTheOldestJob(t *testing.T) {
 					longest.Store(wait)
 				}
 				for start := time.Now(); time.Since(start) < 10*time.Microsecond; {
+					continue // which keeps the core
 				}
 				ended.Done()
 			}))
