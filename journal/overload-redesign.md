@@ -30,7 +30,7 @@ Waits are those of single requests, and include any wait for one of the generato
 |---|---|
 | Before | The mended generator alone |
 | **Kept** | A request keeps its place until it has had a core. One `health.State` says whether a worker is recovering, which lasts as long as its backlog. Open transactions go first whenever the loop is 10 ms behind. The balancer sees the wait at the gates, in a recovery too. A starved worker reports its queue to its peers |
-| All | Also: a drain's heirs recover as a failure's do (DRAIN); in a recovery a statement needs a slot only after 20 ms (SLOTS); and a pressed worker's cold requests go back to the loop (COLD) |
+| All | Also: a drain's heirs recover as a failure's do (22717533); in a recovery a statement needs a slot only after 20 ms (20e535e7); and a pressed worker's cold requests go back to the loop (0a93de43) |
 
 | Fault | Build | Failed, in thousands | Waits over 10 s | Longest wait, s |
 |---|---|---|---|---|
@@ -60,7 +60,7 @@ The gain in long waits is clear. The gain in failures is clear only for the star
 ## What failed
 
 - **The three further changes.** We took them for the finishing touches, and together they gained nothing. A roll's longest wait was longer with them in five pairs of five, and more failed in four. One of them alone may still help.
-- **Leaving slow workers at work while a zone is down** (VERDICTS). The twelve machines suggest it, but this fleet is too even to draw a mild verdict. Both new builds had the rule, and we saw no occasion for it. We took it back until a run shows its worth.
+- **Leaving slow workers at work while a zone is down** (8aa18f3b). The twelve machines suggest it, but this fleet is too even to draw a mild verdict. Both new builds had the rule, and we saw no occasion for it. We took it back until a run shows its worth.
 - **Bounding the queue doesn't make room.** We had hoped that the survivors would then soon catch up, as the simulation's worker does with no refusal. The real ones refuse for 30 s, with no idle time. So the simulation's costs are too low: it charges for cold tenants and open transactions, but not for repairs or for pages that were spilled.
 - **Showing the balancer a recovery's queues** didn't fill an empty worker visibly faster. After a zone's restart its workers had under 200 tenants each when the others had 700, and were 16 to 65% idle.
 - **The tester's own tries,** of one or two runs each: repairs that aren't put off, no repairs at all, a recovery of 30 s, and calling an evicted worker back early. None cured anything.
