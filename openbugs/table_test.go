@@ -76,5 +76,6 @@ var untested = map[string]string{
 	"starved-fleet-refuses-after-losing-a-zone":         loadedFleet,
 	"empty-worker-idles-while-a-zones-survivors-refuse": loadedFleet,
 	"starved-worker-is-neither-relieved-nor-evicted":    loadedFleet,
+	"unproven-statement-passes-the-bound":               "it was seen once, and needs a kill in the instant of an answer",
 	"swamped-group-recovers-slowly":                     "it needs minutes of load on three cores, and on busy ones a case could fail in its set-up",
 }

@@ -16,7 +16,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [backups](#backups) | 67 | 39 | 10 | 25 | 14 | 10 | 0 |
 | [replication](#replication) | 17 | 3 | 1 | 21 | 3 | 7 | 3 |
 | [storage](#storage) | 30 | 7 | 11 | 46 | 6 | 12 | 4 |
-| [cluster](#cluster) | 6 | 4 | 0 | 36 | 1 | 4 | 4 |
+| [cluster](#cluster) | 6 | 4 | 0 | 36 | 1 | 5 | 5 |
 | [access](#access) | 7 | 6 | 50 | 7 | 11 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 45 | 11 | 7 | 2 |
 | [clients](#clients) | 57 | 66 | 3 | 39 | 40 | 16 | 26 |
@@ -947,6 +947,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [After a slow start, a worker gives up the first tenants that it opens](first-opening-has-no-time.md) |
 | minor | [Workers that are down while the coordinators move are forgotten](moved-coordinators-forget-workers.md) |
 | minor | [A slow worker keeps a tenant that an operator moved to it](slow-worker-keeps-moved-tenant.md) |
+| minor, **open** | [A transaction's statement is refused only after 11 s](unproven-statement-passes-the-bound.md) |
 
 ## access
 
