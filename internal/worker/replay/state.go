@@ -146,7 +146,10 @@ func (s *State) Promote(ctx context.Context, source Source, last lease.TXID) err
 	if source.Keeper != nil {
 		s.Book.KeepWith(source.Keeper)
 	}
-	return s.Advance(ctx, last)
+	if err := s.Advance(ctx, last); err != nil {
+		return err
+	}
+	return s.saveIfCrowded(ctx, last) // what it noted before had no such bound
 }
 
 // HasSavedReceipts says whether the latest checkpoint has a book.
@@ -217,18 +220,23 @@ func (s *State) replayRest(ctx context.Context, after, last lease.TXID) error {
 		return nil
 	}
 	return s.source.Log.Records(s.Key(), after, last, func(txid lease.TXID, r record.Record) error {
-		if s.note(txid, r); !s.crowded() {
-			return nil
-		}
-		saving, err := s.Book.Save(ctx, txid, s.Now())
-		if err == nil {
-			err = s.storeEarly(ctx, s.DB, saving.Sections)
-		}
-		if err == nil {
-			saving.Done()
-		}
-		return err
+		s.note(txid, r)
+		return s.saveIfCrowded(ctx, txid)
 	})
+}
+
+func (s *State) saveIfCrowded(ctx context.Context, upTo lease.TXID) error {
+	if !s.crowded() {
+		return nil
+	}
+	saving, err := s.Book.Save(ctx, upTo, s.Now())
+	if err == nil {
+		err = s.storeEarly(ctx, s.DB, saving.Sections)
+	}
+	if err == nil {
+		saving.Done()
+	}
+	return err
 }
 
 func (s *State) storePages(ctx context.Context, db *pages.DB) error {

@@ -55,12 +55,19 @@ func TestReceiptsStayWithinTheirPoolWhileStorageIsDown(t *testing.T) {
 	f.eventually("the pool is empty", func() bool { return f.workers[0].receipts.Used() == 0 })
 }
 
-func TestASuccessorWithLessRoomStoresReceiptsAsItOpens(t *testing.T) {
+func TestASuccessorWithLessRoomStoresReceiptsAsItOpens(t *testing.T) { succeedWithLessRoom(t, false) }
+
+func TestASuccessorWithLessRoomStoresTheReceiptsOfItsCopy(t *testing.T) { succeedWithLessRoom(t, true) }
+
+func succeedWithLessRoom(t *testing.T, warm bool) {
 	f := newFleet(t, 3, Config{ReceiptMemory: receiptPool})
 	f.create("a")
 	f.storage.down.Store(true)
 	answers := f.fillReceipts("a")
 	for _, w := range f.workers[1:] {
+		if warm {
+			f.warm(w.cfg.Node)
+		}
 		w.receipts.Claim("others").Force(receiptPool)
 	}
 	f.kill(0)
