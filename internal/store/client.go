@@ -15,7 +15,6 @@ import (
 	"paddock/internal/base/buffer"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/pace"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/voting"
 	"paddock/internal/storage"
@@ -159,19 +158,8 @@ func (c *Client) PutFile(ctx context.Context, name string, n lease.Number, file 
 	}
 	q.unhurried = c.crowd.enter(ctx, c.stores.peers.Now()) && len(data) <= unhurriedBytes
 	defer c.crowd.leave()
-	return c.retry(ctx, func(patience context.Context, m *slots.Map) error {
-		group := m.Groups[m.Owner[slots.Of(name)]]
-		gate := c.stores.uploadGate(group, q)
-		turn, err := gate.Await(patience, pace.Work{Rank: pace.RankOf(ctx)})
-		if err != nil {
-			return fmt.Errorf("%w: earlier uploads are slow", errUnavailable)
-		}
-		// However long it waited, an upload that has its turn gets the time to finish.
-		attempt, cancel := context.WithTimeout(ctx, callTimeout)
-		defer cancel()
-		began := time.Now()
-		_, err = c.stores.raceAfter(attempt, group, q, uploadPatience(gate))
-		turn.End(uploadOutcome(q, time.Since(began), !final(err) && !errors.Is(err, errElsewhere) && ctx.Err() == nil))
+	return c.upload(ctx, q, func(ctx context.Context, group []string, patience time.Duration) error {
+		_, err := c.stores.raceAfter(ctx, group, q, patience)
 		return err
 	})
 }

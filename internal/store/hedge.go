@@ -31,7 +31,7 @@ const (
 // stores sends calls to whichever store of a group is quick to answer.
 type stores struct {
 	peers              *caller
-	uploads, unhurried perGroup[pace.Gate]
+	uploads, unhurried perGroup[uploadGate]
 	reads              perGroup[readGate]
 	readQueues         perGroup[readQueue] // by the store that a read tries first
 }

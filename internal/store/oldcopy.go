@@ -45,8 +45,12 @@ func (m *mover) judgeAge(ctx context.Context, now *knownMap, group int) error {
 		return err
 	}
 	err = parallel.Try(ctx, slotsAtOnce, olddisk.Arrived(own, now.Map, group), func(ctx context.Context, slot int) error {
+		filled := filledVersion(now.Stay(slot))
+		if heads.table.Get(filledName(slot)).Head.Compare(filled) >= 0 { // the group's answer would include this store's
+			return nil
+		}
 		state, err := heads.call(ctx, quorum.Request{Op: quorum.Read, Name: filledName(slot)})
-		if err == nil && state.Head.Compare(filledVersion(now.Stay(slot))) < 0 {
+		if err == nil && state.Head.Compare(filled) < 0 {
 			return errUnfilled
 		}
 		return err

@@ -13,9 +13,9 @@ const (
 	maxWaiting   = 1 << 16
 	askNameTicks = 5
 	askPageTicks = 10
-	// A page that is late may only be in a queue, and each question adds another copy. So a scan waits
-	// twice as long after each, up to so many times.
-	maxPageDoublings = 4
+	// A page or a name that is late may only be in a queue, and each question adds another copy. So the wait
+	// is twice as long after each, up to so many times.
+	maxDoublings = 4
 )
 
 // An entry is one name's state.
@@ -35,10 +35,11 @@ type merger struct {
 }
 
 type demand struct {
-	heard   peerSet
-	merged  bool
-	askedAt uint64
-	waiting []func()
+	heard     peerSet
+	merged    bool
+	askedAt   uint64
+	doublings int // of the wait for its answers
+	waiting   []func()
 }
 
 type scan struct {
@@ -78,8 +79,11 @@ func (s *Store) EndScan(peer int) {
 	})
 }
 
-// AskAgain repeats the scans' questions now, for a store whose messages were held back.
+// AskAgain repeats the scans' questions now, and those about names soon, for a store whose messages were held back.
 func (s *Store) AskAgain() {
+	for _, d := range s.merge.names {
+		d.doublings = 0
+	}
 	for p := range s.merge.scans {
 		if s.Scanning(p) {
 			s.merge.scans[p].doublings = 0
@@ -251,7 +255,7 @@ func (s *Store) Trust() {
 func (s *Store) tickMerge() {
 	for p, sc := range s.merge.scans {
 		if sc.running && s.now >= sc.askedAt+askPageTicks<<sc.doublings {
-			s.merge.scans[p].doublings = min(sc.doublings+1, maxPageDoublings)
+			s.merge.scans[p].doublings = min(sc.doublings+1, maxDoublings)
 			s.askPage(p)
 		}
 	}
@@ -260,12 +264,14 @@ func (s *Store) tickMerge() {
 	}
 	var overdue []string
 	for name, d := range s.merge.names {
-		if !d.merged && s.now >= d.askedAt+askNameTicks {
+		if !d.merged && s.now >= d.askedAt+askNameTicks<<d.doublings {
 			overdue = append(overdue, name)
 		}
 	}
 	slices.Sort(overdue)
 	for _, name := range overdue[:min(len(overdue), pageNames)] {
-		s.askName(name, s.merge.names[name])
+		d := s.merge.names[name]
+		d.doublings = min(d.doublings+1, maxDoublings)
+		s.askName(name, d)
 	}
 }

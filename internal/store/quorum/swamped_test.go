@@ -80,3 +80,27 @@ func TestARescanKeepsAThinLinksQueueShortAndUsesAWideOne(t *testing.T) {
 		}
 	}
 }
+
+func TestNamesThatStandInAQueueAreAskedForEverLessOften(t *testing.T) {
+	const calls = 100
+	g, done := newGroup(), 0
+	g.settle(5)
+	g.start(0, g.tables[0])
+	for i := range calls {
+		g.stores[0].Call(quorum.ClaimOf(fmt.Sprint("t", i), 1, 7), func(a quorum.Answer) {
+			if a.Result == quorum.OK {
+				done++
+			}
+		})
+	}
+	for range 5 * second {
+		g.stores[0].Tick()
+	}
+	if sent := len(g.network) / 2; sent < calls || sent > 7*calls {
+		t.Errorf("each peer was sent %d questions", sent)
+	}
+	g.network = nil // they were lost after all
+	if g.settle(2 * second); done != calls {
+		t.Errorf("%d calls succeeded", done)
+	}
+}
