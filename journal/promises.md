@@ -315,7 +315,7 @@ The record has 433,820 requests and 131,297 postings, and 5,436 transactions wer
 
 **The false alarm** named "half a transaction never commits", for one answer. During `empty-storage`, a worker couldn't judge a token, and so refused a statement of 78 KB without reading it. The proxy had given that a key, so the answer was `OUTCOME_UNKNOWN` inside a 200,
 as [the protocol](../docs/internals/client-protocol.md#transactions) says. The checker permits only `STREAM_EXPIRED` there. The `COMMIT` then failed, nothing applied, and the run kept every other promise.
-I first blamed the statement's filler, which is only a number. Its note is what was large. With no fault, a wrong token gets the same answer for a keyed statement of 20 KB, and `STREAM_EXPIRED` for a small one. The checker is unchanged, and [this is a lead](leads/sql.md#seen).
+I first blamed the statement's filler, which is only a number. Its note is what was large. With no fault, a wrong token gets the same answer for a keyed statement of 20 KB, and `STREAM_EXPIRED` for a small one. [The checker has since been mended](bugs/verify-rejects-unread-statement.md).
 
 **An outage of 22 s** with seed 625042696 is allowed. One worker stayed dead for 20 s while another came back on an old disk, and five tenants waited until the first returned. That is two faults, and [the first case in which availability ends](../docs/internals/promises.md#where-availability-ends).
 The report's `longest_outage` also counts a quiet tenant's wait for its next client. The run of stops gave 66 s for a tenant that got one 503, and no other write for that long.

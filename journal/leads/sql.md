@@ -13,7 +13,6 @@ These are suspicions and oddities that are still open. None is known to lose dat
 - With `--memory` of 128 to 256 MiB, small transactions now and then got 429 for their share of the writer's memory, with only three or four open.
 - Cursors share their tenant's `memory_bytes`, so one of 40 with rows of 5 MB can end with `SQLITE_NOMEM`. In one run of four, 5 of 40 with rows of 2 MB failed on a worker of 1 GiB, and their errors weren't kept.
 - `ALTER COLUMN` is needlessly refused if a trigger that fills a search index has `EXISTS (SELECT t.* ...)` or `DISTINCT *`.
-- `paddock verify` can wrongly report "half a transaction never commits". A keyed statement of over 16 KiB that is refused unread rightly gets `OUTCOME_UNKNOWN` inside a 200, which the checker doesn't permit. [Seed 114299712 showed it](../promises.md#the-verifier).
 - While a worker fails, a read of a tag that doesn't exist may get 504 through the proxy, in place of `OUT_OF_RANGE`. That was seen four times, and once for a request that its token didn't allow.
 
 ## Only read

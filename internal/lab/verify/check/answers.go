@@ -31,7 +31,7 @@ func checkAnswers(r *Report, op *history.Op, faults []history.Fault) {
 			s.Code == "OUT_OF_RANGE" && op.At != 0 && skewed(faults, s.End) {
 			continue
 		}
-		if promise, ok := permitted(s); !ok && !revokedBy(op, s) && !conflicted(op, s) && !gaveUpOnRowIDs(faults, s) {
+		if promise, ok := permitted(s); !ok && !refusedUnread(s) && !revokedBy(op, s) && !conflicted(op, s) && !gaveUpOnRowIDs(faults, s) {
 			r.fail(promise, op, "send %d must not get this answer", i)
 		}
 		if op.To != "" && s.Status == http.StatusConflict && !mayRefuseMove(faults, op.To, s) {
@@ -50,7 +50,7 @@ func checkAnswers(r *Report, op *history.Op, faults []history.Fault) {
 		if lost && s.OK() && s.Step != history.Rollback && !outside {
 			r.fail(Atomic, op, "send %d succeeded in a transaction that was lost", i)
 		}
-		lost = lost || (s.Code == streamExpired || s.Code == busy && op.BySetting || gaveUpOnRowIDs(faults, s) && s.Step != history.Write && s.Step != history.Fixed) && s.Step != history.Commit
+		lost = lost || (s.Code == streamExpired || refusedUnread(s) || s.Code == busy && op.BySetting || gaveUpOnRowIDs(faults, s) && s.Step != history.Write && s.Step != history.Fixed) && s.Step != history.Commit
 	}
 }
 
@@ -93,6 +93,12 @@ func mayRefuseMove(faults []history.Fault, target string, s history.Send) bool {
 		}
 		return overlaps(f, s)
 	})
+}
+
+// refusedUnread says whether a worker may have refused a large statement of a transaction without reading it. The proxy has given that a key,
+// so for all that the worker knows, an earlier send has committed. The transaction is lost all the same.
+func refusedUnread(s history.Send) bool {
+	return s.Step == history.Stage && s.Worker == history.Proxy && s.Status == http.StatusOK && s.Code == "OUTCOME_UNKNOWN"
 }
 
 // conflicted says whether the send rightly failed because of another transaction.

@@ -37,6 +37,17 @@ func refuse(s *history.Send, status int, code string) {
 	s.Status, s.Code, s.Saw, s.Writer = status, code, nil, ""
 }
 
+// addUnread adds a transaction whose statement gets OUTCOME_UNKNOWN inside a 200.
+func addUnread(h *history.History, via string) *history.Op {
+	during(h, history.Fault{Victims: []string{"w"}})
+	add(h, ok(history.Begin, 40, sight(4, 12, 13, 16)))
+	op, stage := &h.Ops[len(h.Ops)-1], ok(history.Stage, 41)
+	refuse(&stage, 200, "OUTCOME_UNKNOWN")
+	stage.Worker = via
+	op.Sends = append(op.Sends, stage)
+	return op
+}
+
 // The ops of the sound history, by index. Op i has the id i+1.
 const (
 	keyed = iota
@@ -222,6 +233,12 @@ func TestEachBrokenPromiseIsNamed(t *testing.T) {
 		"goes on after loss": {func(h H) {
 			refuse(&h.Ops[transaction].Sends[1], 200, streamExpired)
 		}, []Promise{Atomic, Isolated}},
+		"keyed statement is refused unread": {func(h H) { addUnread(h, history.Proxy) }, nil},
+		"statement with no key is in doubt": {func(h H) { addUnread(h, "w") }, []Promise{Atomic}},
+		"goes on after an unread statement": {func(h H) {
+			op := addUnread(h, history.Proxy)
+			op.Sends = append(op.Sends, ok(history.Commit, 42))
+		}, []Promise{Atomic, Durable}},
 		"503 in a transaction": {func(h H) { refuse(add(h, ok(history.Stage, 40)), 503, "UNAVAILABLE") }, []Promise{Atomic}},
 		"snapshot moves": {func(h H) {
 			h.Ops[read].Sends = []history.Send{ok(history.Begin, 3, sight(4)), ok(history.Reread, 8, sight(4, 12, 13))}
