@@ -4,8 +4,6 @@ package openbugs
 
 import (
 	"cmp"
-	"flag"
-	"fmt"
 	"os"
 	"os/exec"
 	"slices"
@@ -16,15 +14,35 @@ import (
 	"paddock/internal/lab/pin"
 )
 
-var controls = flag.Bool("controls", false, "run each case without its trigger, and require a right result")
+// raceTries is how often the case of a race may run until it shows.
+const raceTries = 5
 
 // isolate runs a command as the first process of new namespaces, so that nothing of it outlives it.
 var isolate = []string{"unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"}
 
 func TestMain(m *testing.M) { devtest.Main(m) }
 
-// Each case has its cores to itself, so that it meets the same machine wherever it runs, and beside whatever.
 func TestOpenBugsStillShow(t *testing.T) {
+	eachCase(t, func(t *testing.T, b bug, run func(...string) bool) {
+		for tries := 1; run(); tries++ {
+			if b.shows == always || tries == raceTries {
+				t.Fatal("the bug is gone, so close it as CONTRIBUTING.md says")
+			}
+		}
+	})
+}
+
+func TestEachControlIsRight(t *testing.T) {
+	eachCase(t, func(t *testing.T, _ bug, run func(...string) bool) {
+		if !run("--control") {
+			t.Error("the case goes wrong even without its trigger")
+		}
+	})
+}
+
+// eachCase gives judge a way to run each bug's case, which says whether all was right.
+// A case has its cores to itself, so that it meets the same machine wherever it runs, and beside whatever.
+func eachCase(t *testing.T, judge func(t *testing.T, b bug, run func(flags ...string) bool)) {
 	devtest.Need(t, "root, for namespaces", exec.Command(isolate[0], append(isolate[1:], "true")...).Run())
 	for _, program := range []string{"python3", "node", "ip", "nft", "tc"} {
 		_, err := exec.LookPath(program)
@@ -40,58 +58,49 @@ func TestOpenBugsStillShow(t *testing.T) {
 	defer pool.Wait()
 	for _, b := range slices.SortedStableFunc(slices.Values(open), func(a, b bug) int { return cmp.Compare(b.seconds, a.seconds) }) {
 		pool.Go(b.cores, func(cores pin.Cores) {
-			t.Run(b.name, func(t *testing.T) { b.run(t, binary, cores) })
+			t.Run(b.name, func(t *testing.T) {
+				judge(t, b, func(flags ...string) bool { return b.run(t, binary, cores, flags) })
+			})
 		})
 	}
 }
 
-func (b bug) run(t *testing.T, binary string, cores pin.Cores) {
-	args := slices.Concat(isolate, []string{"python3", "-B", "-m", "rig", b.name, binary, t.TempDir()})
-	if *controls {
-		args = append(args, "--control")
-	}
+func (b bug) run(t *testing.T, binary string, cores pin.Cores, flags []string) (right bool) {
+	args := slices.Concat(isolate, []string{"python3", "-B", "-m", "rig", b.name, binary, t.TempDir()}, flags)
 	output, err := cores.Command(t.Context(), args...).CombinedOutput()
-	if err != nil {
-		t.Fatalf("%v\n%s", err, output)
+	line, right, judged := verdictIn(string(output))
+	if err != nil || !judged {
+		t.Fatalf("its set-up broke (%v):\n%s", err, output)
 	}
-	report, passes := b.judge(string(output), *controls)
-	if t.Log(report); !passes {
-		t.Fail()
-	}
+	t.Log(line)
+	return right
 }
 
-// judge says what a case's output means, and whether that is as expected.
-func (b bug) judge(output string, control bool) (report string, passes bool) {
+func verdictIn(output string) (line string, right, judged bool) {
 	output = strings.TrimSpace(output)
-	verdict, saw, _ := strings.Cut(output[strings.LastIndexByte(output, '\n')+1:], ": ")
-	switch {
-	case verdict != "RIGHT" && verdict != "WRONG":
-		return "its set-up broke:\n" + output, false
-	case control:
-		return fmt.Sprintf("without its trigger it is %s: %s", verdict, saw), verdict == "RIGHT"
-	case verdict == "WRONG":
-		return "shown, as expected: " + saw, true
-	case b.shows == sometimes:
-		return "MISSED in this run: " + saw, true
-	}
-	return "the bug is gone, so close it as CONTRIBUTING.md says: " + saw, false
+	line = output[strings.LastIndexByte(output, '\n')+1:]
+	right = strings.HasPrefix(line, "RIGHT: ")
+	return line, right, right || strings.HasPrefix(line, "WRONG: ")
 }
 
-func TestOnlyAShownBugOrAMissedRacePasses(t *testing.T) {
-	for _, c := range []struct {
-		output string
-		shows  frequency
-		passes bool
-	}{
-		{"noise\nWRONG: a lost row\n", always, true},
-		{"WRONG: a lost row", sometimes, true},
-		{"RIGHT: every row", always, false},
-		{"RIGHT: every row", sometimes, true},
-		{"WRONG: a lost row\nAssertionError: no cluster", always, false},
-		{"", sometimes, false},
+func TestOnlyTheLastLineIsAVerdict(t *testing.T) {
+	for output, want := range map[string]struct{ right, judged bool }{
+		"noise\nWRONG: a lost row\n":                    {false, true},
+		"RIGHT: every row":                              {true, true},
+		"WRONG: a lost row\nAssertionError: no cluster": {},
+		"RIGHT: every row\nAssertionError: no cluster":  {},
+		"": {},
 	} {
-		if report, passes := (bug{shows: c.shows}).judge(c.output, false); passes != c.passes {
-			t.Errorf("%+v: %s", c, report)
+		if _, right, judged := verdictIn(output); right != want.right || judged != want.judged {
+			t.Errorf("%q is right: %t, and judged: %t", output, right, judged)
+		}
+	}
+}
+
+func TestEachCaseNamesItsSymptom(t *testing.T) {
+	for _, b := range open {
+		if !strings.Contains(read(t, "cases/"+strings.ReplaceAll(b.name, "-", "_")+".py"), "\nSYMPTOM = ") {
+			t.Errorf("the case of %s has no SYMPTOM, so any failure would pass for the bug", b.name)
 		}
 	}
 }

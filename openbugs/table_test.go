@@ -14,7 +14,7 @@ type frequency int
 
 const (
 	always    frequency = iota
-	sometimes           // it is a race, or a matter of timing or load, so a run that misses it is only reported
+	sometimes           // it is a race, or a matter of timing or load, so a run may miss it
 )
 
 var open = []bug{

@@ -4,6 +4,8 @@ import time
 
 from rig import Stream, Verdict, World, background
 
+SYMPTOM = r"got 429 .*waited too long for its turn to write"
+
 
 def check(w: World) -> Verdict:
     t = w.cluster().tenant("acme", "CREATE TABLE t(v)")

@@ -2,6 +2,8 @@
 
 from rig import Verdict, World
 
+SYMPTOM = r"would change the text of values in invoices\.ref.* full-text index s "
+
 
 def check(w: World) -> Verdict:
     t = w.cluster().tenant(

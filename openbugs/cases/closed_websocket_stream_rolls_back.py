@@ -2,6 +2,7 @@
 
 from rig import Verdict, World, javascript
 
+SYMPTOM = r"the table has \[\(1,\)\]"
 APP = """
 import { openWs } from "@libsql/hrana-client";
 const [url, authToken, control] = process.argv.slice(1);

@@ -3,6 +3,8 @@
 from rig import Verdict, World
 from rig.saved import imported
 
+SYMPTOM = r"finds \[\(1,\)\]"
+
 
 def check(w: World) -> Verdict:
     t = imported(w, "replaced-float")

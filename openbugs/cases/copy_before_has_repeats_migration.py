@@ -2,6 +2,7 @@
 
 from rig import Verdict, World
 
+SYMPTOM = r"are \[\(50000,\)\]"
 CENTS = "UPDATE entries SET amount = amount * 100"
 
 

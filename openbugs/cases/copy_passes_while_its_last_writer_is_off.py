@@ -2,6 +2,7 @@
 
 from rig import Node, Verdict, World, until
 
+SYMPTOM = r"404 .*TENANT_NOT_FOUND"
 FILES = ("mark", "frontier.0", "frontier.1")
 
 

@@ -5,6 +5,8 @@ import time
 from rig import Node, Verdict, World, until
 from rig.system import firewall, sh
 
+SYMPTOM = r"exited are \[.*'(\w+-2)'.*that run are \[.*'\1'"
+
 
 def replace(nodes: list[Node]) -> Node:
     old = nodes[2]

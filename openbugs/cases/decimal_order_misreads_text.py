@@ -2,6 +2,8 @@
 
 from rig import Verdict, World
 
+SYMPTOM = r"is \[\('1,5',\)\]"
+
 
 def check(w: World) -> Verdict:
     small = "1.5" if w.control else "1,5"

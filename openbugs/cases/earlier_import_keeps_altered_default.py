@@ -3,6 +3,8 @@
 from rig import Verdict, World
 from rig.saved import imported
 
+SYMPTOM = r"reads \[\('1\.1',\)\]"
+
 
 def check(w: World) -> Verdict:
     rows = imported(w, "tariff" if w.control else "imported-tariff").do("SELECT tariff FROM t WHERE id = 1")

@@ -5,6 +5,8 @@ import itertools
 from rig import Verdict, World
 from rig.system import firewall
 
+SYMPTOM = r"write got 200 .*OUTCOME_UNKNOWN: the change is stored"
+
 
 def check(w: World) -> Verdict:
     cluster = w.cluster()

@@ -4,6 +4,8 @@ import socket
 
 from rig import Verdict, World, web
 
+SYMPTOM = r"404 .*TENANT_NOT_FOUND"
+
 
 def check(w: World) -> Verdict:
     cluster = w.cluster()

@@ -3,6 +3,8 @@
 from rig import Verdict, World
 from rig.web import Reply
 
+SYMPTOM = r"SQLITE_MISUSE.*your pool has dropped"
+
 
 def check(w: World) -> Verdict:
     cluster = w.cluster()

@@ -5,6 +5,7 @@ from contextlib import closing
 
 from rig import Verdict, World
 
+SYMPTOM = r"are \[\(50000,\)\]"
 CENTS = "UPDATE entries SET amount = amount * 100"
 
 

@@ -6,6 +6,7 @@ import subprocess
 from rig import Verdict, World, until
 from rig.javascript import CLIENTS
 
+SYMPTOM = r"Client is closed"
 APPLICATION = """
 import driver from "@libsql/sqlite3";
 import { createInterface } from "node:readline";

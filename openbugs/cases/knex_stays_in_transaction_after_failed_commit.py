@@ -2,6 +2,8 @@
 
 from rig import Verdict, World
 
+SYMPTOM = r"STREAM_EXPIRED.*as with OR ROLLBACK\. Send ROLLBACK"
+
 
 def check(w: World) -> Verdict:
     t = w.cluster().tenant("acme", "CREATE TABLE t(v NOT NULL)")

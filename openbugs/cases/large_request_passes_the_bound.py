@@ -5,6 +5,8 @@ import random
 from rig import Verdict, World
 from rig.fleet import thin_links_to
 
+SYMPTOM = r"got 200 \[\[\]\] after"
+
 
 def check(w: World) -> Verdict:
     cluster = w.cluster()

@@ -2,6 +2,7 @@
 
 from rig import Verdict, World, javascript
 
+SYMPTOM = r'"ACTION":"refund"'
 APP = """
 import Database from "libsql";
 const [url, authToken, name] = process.argv.slice(1);

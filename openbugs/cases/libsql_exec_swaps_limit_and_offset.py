@@ -2,6 +2,7 @@
 
 from rig import Verdict, World, javascript
 
+SYMPTOM = r"left \[\(1,\), \(2,\), \(3,\)\]"
 APP = """
 import Database from "libsql";
 const [url, authToken, limit] = process.argv.slice(1);

@@ -2,6 +2,7 @@
 
 from rig import Verdict, World, web
 
+SYMPTOM = r"hadn't ended"
 FRAME = 24 + 4096
 CALLS = 200
 

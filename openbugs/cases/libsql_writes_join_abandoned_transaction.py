@@ -2,6 +2,7 @@
 
 from rig import Verdict, World, javascript
 
+SYMPTOM = r"\[a,b,c\] succeeded, and the table has \[\]"
 APP = """
 import Database from "libsql";
 import { spawn } from "node:child_process";

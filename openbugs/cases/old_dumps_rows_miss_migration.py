@@ -2,6 +2,7 @@
 
 from rig import Verdict, World
 
+SYMPTOM = r"are \[\(5,\)\]"
 ROWS = "INSERT INTO entries VALUES(5);"
 
 

@@ -3,6 +3,8 @@
 from rig import Verdict, World
 from rig.saved import restored
 
+SYMPTOM = r"from \d+ to \d+$"
+
 
 def check(w: World) -> Verdict:
     cluster = restored(w, "backup-0.3.0")

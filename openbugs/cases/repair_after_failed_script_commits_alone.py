@@ -5,6 +5,8 @@ These are the requests of `executeMultiple()` and `execute()` in `@libsql/client
 
 from rig import Verdict, World
 
+SYMPTOM = r"1 invoices and 0 lines"
+
 
 def check(w: World) -> Verdict:
     t = w.cluster().tenant(

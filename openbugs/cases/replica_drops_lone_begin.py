@@ -2,6 +2,7 @@
 
 from rig import Verdict, World, javascript
 
+SYMPTOM = r"left \[\(1, 90\), \(2, 0\)\].* succeeded"
 APP = """
 import { createClient } from "@libsql/client";
 const [url, authToken, file] = process.argv.slice(1);

@@ -2,6 +2,7 @@
 
 from rig import Verdict, World, javascript
 
+SYMPTOM = r"read as 0$"
 APP = """
 import Database from "libsql";
 const [path, syncUrl, authToken, control] = process.argv.slice(1);

@@ -2,6 +2,7 @@
 
 from rig import Verdict, World, javascript
 
+SYMPTOM = r"read as 190$"
 APP = """
 import { createClient } from "@libsql/client";
 const [path, url, authToken, control] = process.argv.slice(1);

@@ -2,6 +2,7 @@
 
 from rig import Verdict, World, javascript
 
+SYMPTOM = r"is 80$"
 APP = """
 import Database from "libsql";
 const [path, syncUrl, authToken, where] = process.argv.slice(1);

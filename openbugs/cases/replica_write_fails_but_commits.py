@@ -5,6 +5,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from rig import Verdict, World, javascript, web
 
+SYMPTOM = r"failed, and the tenant has \[\(1,\)\]"
 APP = """
 import { createClient } from "@libsql/client";
 const [path, syncUrl, authToken] = process.argv.slice(1);

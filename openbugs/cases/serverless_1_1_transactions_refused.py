@@ -4,6 +4,8 @@ import json
 
 from rig import Verdict, World
 
+SYMPTOM = r"SQLITE_MISUSE: a replica of @tursodatabase/sync can"
+
 
 def check(w: World) -> Verdict:
     cluster = w.cluster()

@@ -2,6 +2,7 @@
 
 from rig import Verdict, World, javascript
 
+SYMPTOM = r"\[\(1, 100\), \(2, 99\)\]"
 APP = """
 const [url, authToken, client] = process.argv.slice(1);
 const db = (await import(client)).createClient({ url, authToken });

@@ -2,6 +2,7 @@
 
 from rig import Verdict, World, javascript
 
+SYMPTOM = r"STREAM_EXPIRED: the client dropped its transaction's baton"
 APP = """
 import { connect } from "@tursodatabase/serverless";
 const [url, authToken, lost] = process.argv.slice(1);

@@ -2,6 +2,7 @@
 
 from rig import Verdict, World, javascript
 
+SYMPTOM = r"^0 of 1"
 APP = """
 import { createClient } from "@tursodatabase/serverless/compat";
 const [url, authToken, control] = process.argv.slice(1);

@@ -2,6 +2,7 @@
 
 from rig import Verdict, World, javascript
 
+SYMPTOM = r"read as 9007199254740992$"
 APP = """
 import { createClient } from "@tursodatabase/serverless/compat";
 const [url, authToken, column] = process.argv.slice(1);

@@ -4,6 +4,8 @@ import sqlite3
 
 from rig import Verdict, World
 
+SYMPTOM = r"no such table: main\.b_order"
+
 
 def check(w: World) -> Verdict:
     cluster = w.cluster()

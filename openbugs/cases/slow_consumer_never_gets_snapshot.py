@@ -2,6 +2,7 @@
 
 from rig import Verdict, World, javascript
 
+SYMPTOM = r"ended after [1-9]\d{2,} events"
 APP = """
 const [url, token, pauseMs] = process.argv.slice(1);
 const slowUntil = Date.now() + 150_000;

@@ -6,6 +6,7 @@ from pathlib import Path
 from rig import Verdict, World
 from rig.system import mount_memory
 
+SYMPTOM = r"the tenant has \[\(1,\)\]"
 SHM = Path("/dev/shm")
 
 

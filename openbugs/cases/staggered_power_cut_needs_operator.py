@@ -6,6 +6,7 @@ from pathlib import Path
 from rig import Verdict, World, until
 from rig.system import mount_memory
 
+SYMPTOM = r"a read got 503 .*without worker-1, since their other workers can't prove"
 PROOFS = Path("/dev/shm")  # where nodes keep what a power cut erases
 
 

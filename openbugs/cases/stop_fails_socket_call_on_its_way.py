@@ -3,6 +3,8 @@
 from rig import Verdict, World, hrana
 from rig.websocket import Socket
 
+SYMPTOM = r"UNAVAILABLE: the server is stopping"
+
 
 def check(w: World) -> Verdict:
     cluster = w.cluster()

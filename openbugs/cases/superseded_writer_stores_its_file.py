@@ -5,6 +5,8 @@ import threading
 from rig import Verdict, World, background, until
 from rig.bucket import Bucket
 
+SYMPTOM = r"was stored after"
+
 
 def check(w: World) -> Verdict:
     late: list[str] = []

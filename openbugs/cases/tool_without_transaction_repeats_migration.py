@@ -2,6 +2,7 @@
 
 from rig import Verdict, World
 
+SYMPTOM = r"are \[\(50000,\)\]"
 CENTS = "UPDATE entries SET amount = amount * 100"
 LIST = "CREATE TABLE goose_db_version(id INTEGER PRIMARY KEY, version_id, is_applied)"
 RECORD = "INSERT INTO goose_db_version(version_id, is_applied) VALUES (1, 1)"

@@ -2,6 +2,7 @@
 
 from rig import Verdict, World, javascript
 
+SYMPTOM = r"succeeded, and the tenant has \[\]"
 APP = """
 import { connect } from "@tursodatabase/sync";
 const [path, url, authToken, first] = process.argv.slice(1);

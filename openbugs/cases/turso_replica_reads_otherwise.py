@@ -2,6 +2,7 @@
 
 from rig import Verdict, World, javascript
 
+SYMPTOM = r"has 1\.13 1\.10, and the replica 1\.12 1\.1$"
 APP = """
 import Database from "libsql";
 import { connect } from "@tursodatabase/sync";
@@ -17,7 +18,7 @@ process.exit(0);
 
 def check(w: World) -> Verdict:
     cluster = w.cluster()
-    w.must(cluster, "clients", "allow", "turso-sync")
+    w.must(cluster, "clients", "allow", "libsql" if w.control else "turso-sync")
     t = cluster.tenant("acme", "CREATE TABLE t(id INTEGER PRIMARY KEY, net REAL, vat AS (round(net * 0.15, 2)))")
     t.do("INSERT INTO t VALUES (1, 7.5)", "ALTER TABLE t ADD rate TEXT DEFAULT 1.10")
     token = w.must(cluster, "tenant", "token", "acme", "--changes").strip()

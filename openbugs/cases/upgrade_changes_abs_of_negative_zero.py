@@ -3,6 +3,8 @@
 from rig import Verdict, World
 from rig.saved import imported
 
+SYMPTOM = r"reads 0\.0"
+
 
 def check(w: World) -> Verdict:
     t = imported(w, "negative-zero-0.3.0" if w.control else "negative-zero")

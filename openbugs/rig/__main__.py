@@ -1,10 +1,12 @@
 """Runs one case: python3 -m rig NAME PADDOCK FOLDER [--control].
 
-The last line begins with WRONG if the bug showed, and with RIGHT if it didn't. Anything else is a broken set-up.
+The last line begins with WRONG if the bug showed, and with RIGHT if it didn't. Anything else is a broken set-up,
+or a failure that the case's SYMPTOM doesn't match.
 """
 
 import importlib
 import os
+import re
 import resource
 import signal
 import sys
@@ -32,8 +34,11 @@ def main() -> None:
     mount_memory(Path(folder), "16g")  # so that no case waits for another's fsyncs
     world = World(binary, Path(folder), control="--control" in flags)
     try:
-        right, saw = importlib.import_module("cases." + name.replace("-", "_")).check(world)
-        print("RIGHT:" if right else "WRONG:", " ".join(saw.split()))
+        case = importlib.import_module("cases." + name.replace("-", "_"))
+        right, saw = case.check(world)
+        saw = " ".join(saw.split())
+        assert right or re.search(case.SYMPTOM, saw), f"that isn't this bug's symptom: {saw}"
+        print("RIGHT:" if right else "WRONG:", saw)
     except BaseException:
         for log in sorted(world.folder.glob("*/*.log")):
             print(f"--- {log.name}", *log.read_text(errors="replace").splitlines()[-8:], sep="\n")

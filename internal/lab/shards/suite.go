@@ -40,7 +40,7 @@ var suites = []suite{
 	{name: "bench", flags: long, packages: []string{"./e2e/bench"}, nodes: true, cores: 8},
 	// A trial judges bounds on time, and its cluster takes more than a core.
 	{name: "trials", flags: long, packages: []string{"./trials"}, nodes: true, args: []string{"-test.parallel=2"}, cores: 4},
-	// The open bugs share out their cores among themselves. Their logs tell of a race that was missed.
+	// The open bugs share out their cores among themselves. Their logs say what each case saw.
 	{name: "bugs", flags: long, packages: []string{"./openbugs"}, nodes: true, verbose: true, cores: 8},
 	// The simulation has only one goroutine.
 	{name: "race", flags: race, packages: []string{"./internal/...", "./client/..."}, except: []string{"internal/lab/sim"}, cores: 2},
