@@ -104,6 +104,42 @@ A third reviewer (a model) read every change to an existing test, and made none 
 | `e2e/manual_sessions_test.go` | A lone "…" now matches any lines. Only the page on deployment has one, and it had no such test before |
 | `tenant/evict_test.go`, the dashboard's and the others | They have moved, follow new signatures, or check more |
 
+## From 90a48ba4 to 5b2ea38d
+
+A fourth reviewer (a model) read the changed and deleted lines of existing tests, and made none of those changes. The verdicts come from reading. Nobody else has checked its repairs.
+Another developer (a model) has those of prunes, tags and `backup/changed_test.go`.
+
+These were weaker without need, and are restored. Most had gone with level 3, though a part of what they showed holds at every level. None found a bug.
+
+| What had gone | Its test now |
+|---|---|
+| A loss of stores from before an upgrade needs no confirmation. The offline upgrade has new code for that | `TestALossOfStoresFromBeforeAnUpgradeNeedsNoConfirmation`, now in `cluster` |
+| Indexes that heeded case hide no other wrong index, and no damage | `TestIndexesThatHeededCaseHideNoOtherWrongIndexAndStopNoImport` |
+| Settings are written back alike, and any bytes can be given to their reader | `settings/read_test.go`. The package had no test left |
+| A change that can't be read has no time | `TestAChangeThatCannotBeReadHasNoTime` |
+| The dashboard's notice of level 3 had lost its test | The notice is deleted too, since no cluster can show it |
+
+These are looser, and stay so.
+
+| Change | Why |
+|---|---|
+| The two tests that needed `-earlier`, and so never ran in CI, are deleted | Both ran beside the real 0.5.0, which can't join this release's cluster. The released data and `TestAnyPlanOfAnEarlierReleaseDoubtsTables` show the first one's upgrade. The three tests that still take that flag pose as the earlier release without it |
+| Other tests of level 3, such as refusals of level 4's features, and repairs under either setting of `LIKE` | Their code is gone |
+| No test builds one index under both settings of `LIKE` | The engine now refuses to. A repair rebuilds such an index whatever made it wrong |
+| `verify` lets a prune be refused for the cluster's absence even with no fault, if it then succeeds with `--cluster-is-gone` | The reviewer passed this to that other developer |
+| An order with a dead worker expects `OUTCOME_UNKNOWN`, in three tests | That is the new rule. Each still checks the order's effect |
+| `TestANewEpochIsAboveAllEarlierOnes` has lost an epoch of the far future | Revoking all tokens now undoes one, which has its own test |
+| Two bodies are no longer required to go unrecognised in `stock` | They are a refused client's with their keys in another order, which must now be recognised |
+| Python's `CheckPragma` is excused | `count_changes` is now refused. Two excuses of locking have gone |
+| `TestEveryFunction` gives the decimal functions a number in place of JSON | They now refuse text that is no number |
+| Two shreds have gained `--left-behind` | A key that only the backup has is now reached only on that waiver |
+| `amendsCentsAgain` no longer expects `migrate add` to be refused | The operator must now add what was lost before confirming. All writes are refused until then, which is stricter |
+
+The rest follow new signatures, words or levels, or check more.
+
+The reviewer also made the open bugs' cases stricter. Each names its symptom, and any other failure counts as a broken set-up. A race must show in one of five tries, where a miss used to pass.
+The controls now run in CI. That of `turso-replica-reads-otherwise` had been broken unnoticed, since it used a client that it hadn't allowed.
+
 ## Do the tests fail without their fixes?
 
 A developer (a model) undid these fixes together in a copy of 780c0658, or switched off the line that decides. The test of each failed.

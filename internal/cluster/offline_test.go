@@ -186,6 +186,23 @@ func TestOnlyARaisedWorkerRaisesTheRecord(t *testing.T) {
 	}
 }
 
+func TestALossOfStoresFromBeforeAnUpgradeNeedsNoConfirmation(t *testing.T) {
+	t.Parallel()
+	s, lost := memory.New(), StoreLosses{ByGroup: map[int]uint64{0: 7}}
+	must(t, raiseRecord(t.Context(), s, level.Third.Stamp(), level.First, StoreLosses{}))
+	must(t, raiseRecord(t.Context(), s, level.Fourth.Stamp(), level.Fourth, lost))
+	state, err := s.Read(t.Context(), storage.RecordName)
+	must(t, err)
+	record, err := readRecord(state.Head)
+	must(t, err)
+	if record.NoteStoreLosses(lost); record.Unconfirmed() {
+		t.Error("the earlier loss needs a confirmation")
+	}
+	if record.NoteStoreLosses(StoreLosses{ByGroup: map[int]uint64{0: 8}}); !record.Unconfirmed() {
+		t.Error("a later loss needs none")
+	}
+}
+
 // Releases 0.2.0 and 0.3.0 know no levels, and would write the record again without its groups. They first read the identity's head.
 func TestARaisedClustersStorageIsUnreadableToReleasesBeforeLevels(t *testing.T) {
 	t.Parallel()

@@ -15,13 +15,13 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [tenants](#tenants) | 19 | 29 | 16 | 1 | 10 | 7 | 1 |
 | [backups](#backups) | 67 | 39 | 10 | 25 | 14 | 10 | 0 |
 | [replication](#replication) | 17 | 3 | 1 | 21 | 3 | 7 | 3 |
-| [storage](#storage) | 30 | 7 | 11 | 46 | 6 | 12 | 4 |
+| [storage](#storage) | 30 | 7 | 11 | 47 | 7 | 12 | 4 |
 | [cluster](#cluster) | 6 | 4 | 0 | 36 | 1 | 5 | 5 |
 | [access](#access) | 7 | 6 | 50 | 7 | 11 | 7 | 1 |
-| [overload](#overload) | 0 | 0 | 0 | 45 | 11 | 7 | 2 |
+| [overload](#overload) | 0 | 0 | 0 | 45 | 11 | 8 | 2 |
 | [clients](#clients) | 57 | 66 | 3 | 39 | 40 | 16 | 26 |
 | [operations](#operations) | 8 | 29 | 6 | 16 | 3 | 17 | 0 |
-| [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 11 | 0 |
+| [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 12 | 0 |
 
 ## sql
 
@@ -852,6 +852,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [On S3, one head that couldn't be read stopped the feed of changed tenants, and the care of workers](one-unreadable-head-stops-feed-and-recovery.md) |
 | outage | [A worker's own uploads maroon it, on a link that carried them before](own-upload-maroons-worker.md) |
 | outage | [The status advises repeating a drain that can never end](repeated-drain-never-ends-after-first-group-went-back.md) |
+| outage | [Slow stores that have just restarted swamp each other with repeated questions](restarted-stores-swamp-each-other.md) |
 | outage | [A restore to a time before a quiet stretch got 504, again and again](restore-to-quiet-time-times-out.md) |
 | outage | [A sealed batch's tenants stay refused after the first group of stores is put back](restored-group-strands-sealed-batch.md) |
 | outage | [Rival movers keep slots sealed while the link between two groups is slow](rival-movers-keep-slots-sealed-on-slow-link.md) |
@@ -879,6 +880,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [Throttling with status 400 failed a request to S3](throttled-request-is-not-retried.md) |
 | refusal | [On S3, one head that can't be read fails the commands for migrations](unreadable-head-fails-migration-commands.md) |
 | refusal | [On S3, one head that can't be read fails the list of all tenants](unreadable-head-fails-tenant-list.md) |
+| refusal | [An upload fails for waiting behind others, though the stores take each one](upload-fails-behind-stored-ones.md) |
 | minor | [A store's daily check could read the kernel's cache, and not its disk](daily-check-reads-the-cache.md) |
 | minor | [With storage down, a moment of slow disk gets a cached read refused](disk-hiccup-strands-request.md) |
 | minor | [The files of a large transaction that failed stay until the tenant is written again](failed-upload-stays.md) |
@@ -1107,6 +1109,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor, **open** | [A large request on a thin link to its writer takes over 10 s](large-request-passes-the-bound.md) |
 | minor | [A worker that fails for a moment gets the proxy's whole queue at once](leaving-requests-skip-the-throttle.md) |
 | minor | [Requests queue again and again in a failover](requests-queue-twice-in-a-failover.md) |
+| minor | [A successor keeps its copy's receipts in memory, though their pool is full](successor-keeps-its-copys-receipts.md) |
 | minor | [At one load, a process goes back and forth between one thread and two](threads-flap-at-one-load.md) |
 | minor | [Urgent chores starve routine checkpoints](urgent-chores-starve-checkpoints.md) |
 
@@ -1435,3 +1438,4 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [The trial without the stores' fence sometimes never starts](unfenced-trial-never-starts.md) |
 | minor | [verify reports lost writes when somebody removes a worker from a cluster that it joined](verify-calls-removed-worker.md) |
 | minor | [`paddock verify` fails if a statement gives up waiting for its rowids](verify-rejects-busy-for-rowids.md) |
+| minor | [`paddock verify` fails if a large statement is refused unread](verify-rejects-unread-statement.md) |

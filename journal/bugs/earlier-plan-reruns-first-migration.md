@@ -16,4 +16,4 @@ Severity: loss
 
 **What stays.** At level 3 the plan means what it meant to 0.5.0, since the two run side by side. A sweep then runs the migration, as that release would have. So the upgrade's steps say to give such a tenant its `--has` first.
 
-**Tests.** `TestAnyPlanOfAnEarlierReleaseDoubtsTablesFromLevelFour`, and with the real program `TestAnEarlierPlanAsksAboutTablesOnceTheUpgradeIsFinished`.
+**Tests.** `TestAnyPlanOfAnEarlierReleaseDoubtsTables`, and `holdsFeatures` in `e2e`, on what each release stored.

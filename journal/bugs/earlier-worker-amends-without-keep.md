@@ -14,4 +14,4 @@ Severity: loss
 
 **What stays.** An older command, or an HTTP call without the field, gets from a worker of 0.5.0 what that release documents. No code of this release takes part, and the stored plan is the same as after `--keep`. The upgrade's steps say to amend nothing until every worker is upgraded.
 
-**Tests.** `TestTheCommandLetsNoEarlierWorkerAmend`, and with the real program `TestAnEarlierPlanAsksAboutTablesOnceTheUpgradeIsFinished`.
+**Tests.** `TestTheCommandLetsNoEarlierWorkerAmend`. A test beside the real 0.5.0 went with level 3.

@@ -109,6 +109,20 @@ func TestNoSettingOfLikeHidesAWrongEntry(t *testing.T) {
 	}
 }
 
+func TestIndexesThatHeededCaseHideNoOtherWrongIndexAndStopNoImport(t *testing.T) {
+	e := newConverter(t)
+	file := heedingCase(t, e, core.UnsettledStamp, `CREATE TABLE t(kind, n); CREATE INDEX a ON t(n) WHERE kind LIKE 'loan%'; CREATE INDEX i ON t(n * 10);
+		CREATE INDEX z ON t(n) WHERE kind NOT LIKE 'loan%'; INSERT INTO t VALUES ('LOAN-1', 2), ('loan-2', 3); CREATE TABLE u(v UNIQUE); INSERT INTO u VALUES ('final')`)
+	for _, s := range upgradedAndImported(t, e, bytes.Replace(file, []byte("* 10"), []byte("* 11"), 1)) {
+		s.script("INSERT INTO t VALUES ('Loan-3', 4)")
+		s.want("SELECT count(*), min(integrity_check = 'ok') FROM t, pragma_integrity_check WHERE n * 11 = 33", "1,1")
+	}
+	damaged, err := adopted(t, e, bytes.Replace(file, []byte("final"), []byte("other"), 1), 0)
+	if err == nil && e.Check(t.Context(), bytes.NewReader(damaged), int64(len(damaged))) == nil {
+		t.Error("the check overlooked another index's damage")
+	}
+}
+
 func TestDuplicatesThatTheSettingLetInAreKeptAndStopWrites(t *testing.T) {
 	e := newConverter(t)
 	file := heedingCase(t, e, core.CheckedStamp, loans+"INSERT INTO t VALUES ('LOAN-1', 1), ('LOAN-1', 1)")

@@ -86,3 +86,12 @@ func TestAChangeIsDatedAfterItsLastWaitForStorage(t *testing.T) {
 		}
 	}
 }
+
+// A record may change no page, and a takeover asks for the time of whichever comes first.
+func TestAChangeThatCannotBeReadHasNoTime(t *testing.T) {
+	for _, change := range [][]byte{nil, {3}, {200}} {
+		if date, err := pages.ChangeTime(change); err == nil {
+			t.Errorf("the change %v is dated %v", change, date)
+		}
+	}
+}

@@ -33,7 +33,6 @@
  * @typedef {{url: string, audience: string, tenant_claim?: string, allow?: string[], rights_claim?: string, schema?: boolean,
  *   scope_claim?: string, scopes?: string[], fetched: string}} Issuer
  * @typedef {{name: string, covers: string, fault: string, refused: boolean, last_use?: {time: string, tenant: string}}} ClientRule
- * @typedef {{level: number, target: number, summary: string}} Upgrade
  */
 
 const tokenKey = "paddock-token";
@@ -187,6 +186,3 @@ export const getIssuers = async () => (await get("issuers")).issuers;
 
 /** @returns {Promise<ClientRule[]>} */
 export const getClients = async () => (await seldom("clients")).clients;
-
-/** @returns {Promise<Upgrade>} */
-export const getUpgrade = () => seldom("upgrade");

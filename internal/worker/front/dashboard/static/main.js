@@ -1,7 +1,7 @@
 import { accessPage } from "./access.js";
-import { forgetAnswers, getUpgrade, Refusal, refreshMs, session, staleMs } from "./api.js";
+import { forgetAnswers, Refusal, refreshMs, session, staleMs } from "./api.js";
 import { clusterPage } from "./cluster.js";
-import { card, h, hint, show, withCommands } from "./dom.js";
+import { card, h, hint } from "./dom.js";
 import { groupPage } from "./group.js";
 import { retentionPage } from "./retention.js";
 import { tenantPage } from "./tenant.js";
@@ -30,21 +30,6 @@ function complain(error) {
   find("#trouble").hidden = !error;
   current?.root.classList.toggle("stale", error !== undefined);
   current?.root.toggleAttribute("hidden", lacksScope);
-}
-
-/** The level that brought tags, legal holds, encryption, issuers, weights and lent turns. */
-const fullLevel = 4;
-
-/** Whether the cluster is known to be there. A level never falls, and each question about it goes to every node. */
-let upgraded = false;
-
-/** Says why those are all missing, if that is so and the token may know it. */
-async function explainLevel() {
-  const upgrade = upgraded ? undefined : await getUpgrade().catch(() => undefined);
-  if (!upgrade || !current) return;
-  upgraded = upgrade.level >= fullLevel;
-  const lacking = `Tags, legal holds, encryption, issuers, stores' weights and lent turns need level ${fullLevel}. `;
-  show(find("#level"), ...(upgraded ? [] : [lacking, ...withCommands(upgrade.summary)]));
 }
 
 function signInForm() {
@@ -82,7 +67,6 @@ async function keepFresh(page) {
       navigate();
     }
     complain(error);
-    if (!error) void explainLevel();
     await new Promise((resolve) => setTimeout(resolve, refreshMs));
   }
 }
@@ -91,7 +75,6 @@ function navigate() {
   current = session.token() ? pageForAddress() : undefined;
   refreshed = undefined;
   forgetAnswers();
-  if (!current) show(find("#level"));
   if (!outage || !current) complain();
   find("nav").hidden = !current;
   find("main").replaceChildren(current?.root ?? signInForm());

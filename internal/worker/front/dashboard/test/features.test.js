@@ -199,7 +199,6 @@ test("a call that fails is no sign that a tenant has no tags and no key", async 
 test("lent turns are counted, and a slow worker isn't green while it is kept at work", async (t) => {
   const page = await visit(t, "");
   await hasRow(card(page, "Lent turns"), /^worker-\d [1-9]\d* \d+ \d+$/);
-  assert.ok(await page.locator("#level").isHidden());
 
   const { nodes } = await read("nodes");
   Object.assign(nodes.find((/** @type {{name: string}} */ node) => node.name === "worker-2"), { state: "up", slow: markup });
