@@ -81,6 +81,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [Admission](admission.md) | Cores, memory and disk are shared by tenant |
 | [Reports in order](month-end.md) | A crowd of reports runs in order, is refused before it begins, and can declare that it waits longer |
 | [Overload](overload.md) | Work in flight follows the delay that commits see, and clients refuse the excess themselves |
+| [A loaded fleet under faults](overload-redesign.md) | The backlog waits at the gates. That ends most long waits, but not the refusals |
 | [Large requests](large-requests.md) | Their neighbours waited for the collector, which waited for large copies |
 | [Background work](background.md) | One law: a window that halves when clients feel it |
 | [One order of importance](order.md) | Open tenants, failovers, wakes and background work queue at one kind of gate, in that order |
