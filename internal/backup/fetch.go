@@ -97,6 +97,20 @@ func (f *follower) fetch(ctx context.Context, name, run string, running *int) {
 	defer f.mu.Unlock()
 	defer f.dispatch(ctx)
 	*running--
+	if c := f.copies[name]; c.exists() && h.showsDeletion(c.id, err) {
+		f.deletions = append(f.deletions, deletion{round: f.round, take: func() { f.take(ctx, name, h, err, ownFault) }})
+		return
+	}
+	f.take(ctx, name, h, err, ownFault)
+}
+
+// showsDeletion says whether a fetch, which may have failed, has found the place's tenant gone.
+func (h fetchResult) showsDeletion(of lease.TenantID, failure error) bool {
+	return h.gone || api.CodeOf(failure) == api.TenantNotFound || h.entry != nil && h.entry.head.Tenant != of
+}
+
+// take ends a fetch. The caller has the mutex.
+func (f *follower) take(ctx context.Context, name string, h fetchResult, err error, ownFault bool) {
 	if n := f.needs[name]; errors.Is(err, errSlow) {
 		ownFault = ownFault && n.slow > 0 // a failover takes longer than the first patience
 		n.slow = min(n.slow+1, 4)
@@ -158,7 +172,7 @@ func (f *follower) fetchWithLast(ctx context.Context, name, run string) (fetchRe
 	f.mu.Lock()
 	c := *f.copy(name)
 	f.mu.Unlock()
-	if deleted := h.gone || api.CodeOf(failure) == api.TenantNotFound || h.entry != nil && h.entry.head.Tenant != c.id; !deleted || !c.exists() {
+	if !c.exists() || !h.showsDeletion(c.id, failure) {
 		return h, failure
 	}
 	was, err := f.lookUp(ctx, name)

@@ -132,6 +132,7 @@ func (f *follower) gather(ctx context.Context) error {
 		f.listing = true
 		f.tasks.Go(func() { f.list(ctx, now) })
 	}
+	f.takeDeletions(f.proof.round)
 	f.dispatch(ctx)
 	return nil
 }

@@ -60,6 +60,35 @@ func (p *pass) scanAgain(ctx context.Context, base string) error {
 	return p.scan(ctx, "tenants", first.entries(ctx, p.place), &p.next.Tenants)
 }
 
+// A deletion is one that a follower has fetched, and that waits for its successors. Its need holds back the tip's time meanwhile.
+type deletion struct {
+	round uint64    // in which it was fetched
+	known time.Time // the first moment that was proved after that round. Each earlier creation has a need from before it
+	take  func()
+}
+
+// takeDeletions ends the fetches of those whose successors are all copied or missed, given the round that is proved.
+func (t *tracker) takeDeletions(proved uint64) {
+	if len(t.deletions) == 0 {
+		return
+	}
+	created := t.proved // all that was created before this is copied
+	for name, n := range t.needs {
+		if n.urgent && n.failures < missedAfter && !t.copies[name].exists() {
+			created = earlier(created, n.since)
+		}
+	}
+	for i := range t.deletions {
+		if d := &t.deletions[i]; d.round < proved && d.known.IsZero() {
+			d.known = t.proved
+		}
+	}
+	for len(t.deletions) > 0 && !t.deletions[0].known.IsZero() && !created.Before(t.deletions[0].known) {
+		t.deletions[0].take()
+		t.deletions = t.deletions[1:]
+	}
+}
+
 // A Dropped is a tenant that a restore lacks, though it may have been alive at the restore's moment.
 type Dropped struct {
 	Name, Aside string

@@ -88,3 +88,47 @@ func TestATenantThatIsArchivedDuringAnyScanIsUnderOneOfItsNames(t *testing.T) {
 		}
 	}
 }
+
+func TestATipKeepsARenamedTenantUntilItsForkIsCopied(t *testing.T) {
+	t.Parallel()
+	c := newChase(t, 0)
+	c.commits("old", 1)
+	c.sleep("old")
+	c.catchUp()
+	c.snapshot()
+	has := func(name string) bool {
+		s, err := Load(t.Context(), c.place, "")
+		c.must(err)
+		_, err = s.find(t.Context(), c.place, name)
+		return err == nil
+	}
+	copying := make(chan struct{})
+	release := sync.OnceFunc(func() { close(copying) })
+	defer release()
+	c.place.before.Store(new(func(key string) error {
+		if strings.HasPrefix(key, filesFolder) {
+			<-copying
+		}
+		return t.Context().Err()
+	}))
+	c.commits("new", 1)
+	c.sleep("new")
+	c.mu.Lock()
+	c.delete("old", c.worker())
+	c.mu.Unlock()
+	f := c.followers[0]
+	c.roundsUntil(func() bool { // the deletion has been fetched
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		return len(f.deletions) > 0 || !f.copies["old"].exists()
+	})
+	for range 3 {
+		if c.round(); !has("old") || has("new") {
+			t.Fatalf("while the fork is being copied, the tip has the old name: %t, and the new: %t", has("old"), has("new"))
+		}
+	}
+	release()
+	if c.catchUp(); has("old") || !has("new") {
+		t.Errorf("afterwards it has the old name: %t, and the new: %t", has("old"), has("new"))
+	}
+}

@@ -34,6 +34,7 @@ type tracker struct {
 	proved    time.Time
 	needs     map[string]*need
 	gaps      map[string]bool // as in a tip
+	deletions []deletion      // the oldest first
 	newDebts  []debt          // since the last batch
 	overtaken map[string]bool // the names whose fetches have ended since the round began, and so may be ahead of its news
 
