@@ -40,6 +40,7 @@ var open = []bug{
 	{"libsql-writes-join-abandoned-transaction", always, 1, 10},
 	{"old-copy-lacks-later-group-tag", always, 1, 15},
 	{"old-dumps-rows-miss-migration", always, 1, 5},
+	{"parts-lack-renamed-tenant", always, 1, 15},
 	{"query-wakes-tenant-that-needs-mend", always, 1, 12},
 	{"renamed-list-repeats-migration", always, 1, 5},
 	{"repair-after-failed-script-commits-alone", always, 1, 5},

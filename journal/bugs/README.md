@@ -13,7 +13,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [migrations](#migrations) | 88 | 24 | 0 | 19 | 11 | 8 | 5 |
 | [imports](#imports) | 9 | 20 | 0 | 1 | 8 | 1 | 0 |
 | [tenants](#tenants) | 19 | 29 | 16 | 1 | 10 | 7 | 1 |
-| [backups](#backups) | 67 | 39 | 10 | 25 | 14 | 10 | 0 |
+| [backups](#backups) | 67 | 39 | 10 | 26 | 14 | 10 | 1 |
 | [replication](#replication) | 17 | 3 | 1 | 21 | 3 | 7 | 3 |
 | [storage](#storage) | 30 | 7 | 11 | 47 | 7 | 12 | 4 |
 | [cluster](#cluster) | 6 | 4 | 0 | 36 | 1 | 5 | 5 |
@@ -683,6 +683,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [One tenant with a damaged file stopped the backup of every tenant](one-damaged-tenant-stops-all-backups.md) |
 | outage | [On S3, one tenant whose head couldn't be read stopped the backup of every tenant](one-unreadable-head-stops-all-backups.md) |
 | outage | [An idle tenant whose lease nobody holds fails every backup](orphan-lease-fails-every-backup.md) |
+| outage, **open** | [A continuous backup in several parts lacks a tenant that is being renamed](parts-lack-renamed-tenant.md) |
 | outage | [A restore from a read-only place could never end, once the follower had dropped its tips](read-only-restore-loses-its-tips.md) |
 | outage | [A `restore-cluster` that can't restore one name never finishes, and the status never clears](restore-cluster-never-finishes.md) |
 | outage | [`restore-cluster` restores nothing while one worker is down](restore-needs-every-worker.md) |

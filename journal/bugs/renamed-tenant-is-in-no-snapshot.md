@@ -14,6 +14,8 @@ That costs a second listing, or a second read of the changed heads. `restore-clu
 
 We first meant to keep any tenant that was deleted after the snapshot's time. But a deletion is dated only when the janitor comes, so one from just before a run would have been undone.
 
-**What remains.** A follower's tip still lacks both names while the fork is being copied, and so does a run during which one tenant is renamed twice. The restore then names the old copy, and the operator must bring it back.
+A follower keeps a deleted tenant in its tips until it has heard every worker once more, and has copied or missed each tenant that was created by then. So a deletion reaches the place about one batch later, or after a large new tenant.
 
-`TestATenantThatIsRenamedDuringARunIsUnderItsNewName` and `TestARestoreNamesTheTenantsThatMayHaveBeenDeletedAfterItsMoment` show it.
+**What remains.** [A backup in several parts](parts-lack-renamed-tenant.md) can still lack both names, and so can a run during which one tenant is renamed twice. The restore then names the old copy, and the operator must bring it back.
+
+`TestATenantThatIsRenamedDuringARunIsUnderItsNewName`, `TestATipKeepsARenamedTenantUntilItsForkIsCopied` and `TestARestoreNamesTheTenantsThatMayHaveBeenDeletedAfterItsMoment` show it.
