@@ -23,6 +23,8 @@ These are suspicions and oddities that are still open. [The trials](../trials/cl
 
 ## Only read
 
+- If the SQLite library can't set back a PRAGMA other than those of foreign keys, the program gets the error, but Ruby's `with_tenant` may still pool that connection.
+- The proxy's reload keeps the earlier process while a WebSocket has a stream. That wasn't tried under real systemd.
 - `libsql-client-go` sends a higher `replication_index` after each transaction, so its requests may miss the cache of decoded shapes. We haven't measured that.
 - In a nested Drizzle transaction, `STREAM_EXPIRED` from `ROLLBACK TO` may hide a conflict from the manual's `retrying` function.
 - The `ROLLBACK` after a refused statement waits for a place in the Go client, like any other call.

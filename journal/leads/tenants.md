@@ -36,6 +36,17 @@ These were only read:
 - A restored cluster lets a group that was created after the restore be tagged at an earlier time. If a deleted group had that name then, the tag lacks its tenants.
 - By reading, a cluster that was restored from an older snapshot doesn't know the tags and holds that were made since, so a shred doesn't ask about those of a tenant that it has.
 
+## Keys, holds and endings
+
+The authors of the fixes since 0.6.0 named these. None was shown on the real program.
+
+- Workers remember only the last 256 shreds, orders of `tenant key set` and of `tag keep --tenant`. After an old copy of storage the status says that there were more, but can't put them back.
+- A tenant whose key's record is damaged commits for about five minutes before it closes, and only the keys' backup can open those commits.
+- If thousands of tenants fail over just as a Vault key is restored, some may stay open for over a minute.
+- A copy of a directory of keys, made block by block and mounted at the same path, passes for its original.
+- A migration with several revisions that records only its last can't be judged against a framework's list.
+- A file that is imported under a new name takes an identity provider's earlier tokens for that name.
+
 ## Left by the checks of the fixes since 0.4.0
 
 Independent testers (models) noted these by reading, or saw them once.
