@@ -58,7 +58,9 @@ const guardedSchema = `
 	CREATE TABLE orders(id INTEGER PRIMARY KEY, cents);
 	CREATE TABLE inbox(id INTEGER PRIMARY KEY, cents);
 	CREATE TRIGGER f AFTER INSERT ON orders BEGIN INSERT INTO posted VALUES (new.id, new.cents); END;
-	CREATE TRIGGER g AFTER INSERT ON inbox BEGIN INSERT INTO orders VALUES (new.id, new.cents); END;`
+	CREATE TRIGGER g AFTER INSERT ON inbox BEGIN INSERT INTO orders VALUES (new.id, new.cents); END;
+	CREATE VIEW api AS SELECT * FROM keyed;
+	CREATE TRIGGER h INSTEAD OF INSERT ON api BEGIN INSERT INTO keyed VALUES (new.id, new.cents); END;`
 
 const guardedState = `SELECT (SELECT group_concat(id || ':' || cents) FROM posted), (SELECT group_concat(id || ':' || cents) FROM numbered),
 	(SELECT group_concat(id || ':' || cents) FROM keyed), (SELECT count(*) FROM drafts), cents, integrity_check FROM total, pragma_integrity_check`
@@ -81,6 +83,7 @@ func TestNoPolicyOnConflictsTakesALimitedTokenAroundATrigger(t *testing.T) {
 		`REPLACE INTO drafts VALUES (1, 2)`:                                            silent,
 		`REPLACE INTO orders VALUES (1, 5)`:                                            silent,
 		`REPLACE INTO inbox VALUES (1, 5)`:                                             silent,
+		`INSERT INTO api VALUES (1, 5)`:                                                silent,
 		`INSERT INTO keyed VALUES (1, 5)`:                                              silent,
 		`INSERT OR IGNORE INTO drafts VALUES (2, -500)`:                                "CHECK constraint failed",
 		`INSERT OR FAIL INTO drafts VALUES (2, -500)`:                                  "CHECK constraint failed",
@@ -154,11 +157,15 @@ func TestALimitedTokensNullGetsNoDefaultBehindABeforeTrigger(t *testing.T) {
 		INSERT INTO entries VALUES (1, 'posted', 100);
 		CREATE TRIGGER a BEFORE UPDATE ON entries WHEN new.state <> 'posted' OR new.cents <> old.cents BEGIN SELECT RAISE(ABORT, 'posted'); END;
 		CREATE TRIGGER b BEFORE INSERT ON entries WHEN new.cents <= 0 BEGIN SELECT RAISE(ABORT, 'no amount'); END;
-		CREATE TRIGGER c AFTER INSERT ON trailed BEGIN INSERT INTO trail VALUES (new.state); END`)
+		CREATE TRIGGER c AFTER INSERT ON trailed BEGIN INSERT INTO trail VALUES (new.state); END;
+		CREATE VIEW api AS SELECT * FROM entries;
+		CREATE TRIGGER d INSTEAD OF INSERT ON api BEGIN INSERT INTO entries VALUES (new.id, 'posted', new.cents); END;
+		CREATE TRIGGER e INSTEAD OF UPDATE ON api BEGIN UPDATE OR REPLACE entries SET state = new.state; END`)
 	full, limited := tn.stream(), &stream{tn: tn, rights: rights.NoSchema}
 	for _, sql := range []string{
 		`UPDATE OR REPLACE entries SET state = NULL`, `UPDATE entries SET cents = NULL`,
 		`REPLACE INTO entries VALUES (2, 'posted', NULL)`, `INSERT INTO entries VALUES (2, 'posted', 1), (3, 'posted', NULL) RETURNING id`,
+		`INSERT INTO api(id) VALUES (2)`, `UPDATE api SET state = NULL`,
 	} {
 		full.script("BEGIN IMMEDIATE;" + sql + "; ROLLBACK")
 		limited.script("BEGIN IMMEDIATE").want(sql, "SQLITE_CONSTRAINT")

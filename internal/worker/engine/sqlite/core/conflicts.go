@@ -15,12 +15,10 @@ const (
 	defaultPolicy = 11 // each write and each constraint has its own
 )
 
-func (m *machine) compilesLimited() bool {
-	return m.nested == 0 && m.inSchemas == 0 && m.host.Limited()
-}
+// servesLimited says whether such a sender's statement is being compiled, or a trigger that it fires.
+func (m *machine) servesLimited() bool { return m.nested == 0 && m.host.Limited() }
 
-// replacesLimited says whether a REPLACE that is being compiled is such a sender's, in its statement or in a trigger.
-func (m *machine) replacesLimited() bool { return m.isSenders(Replace) && m.host.Limited() }
+func (m *machine) compilesLimited() bool { return m.inSchemas == 0 && m.servesLimited() }
 
 // policyOfTriggers returns the one that a write imposes on its triggers. ABORT and ROLLBACK only refuse more.
 func (m *machine) policyOfTriggers(onConflict int32) int32 {
@@ -31,10 +29,11 @@ func (m *machine) policyOfTriggers(onConflict int32) int32 {
 }
 
 // barSilentDeletions follows the checks of a row's constraints, which begin at the instruction first. It has the
-// statement fail where those would delete a row without firing its DELETE triggers.
-func (m *machine) barSilentDeletions(parse, table, first int32) {
+// statement fail where those would delete a row without firing its DELETE triggers. Only a trigger that says REPLACE itself may do that.
+func (m *machine) barSilentDeletions(parse, table, onConflict, first int32) {
 	const refused = 23 // SQLITE_AUTH
-	if !m.replacesLimited() || Switches(m.get64(m.db+dbSwitches))&RecursiveTriggers != 0 || m._sqlite3TriggersExist(parse, table, deleteToken, 0, 0) == 0 {
+	if !m.servesLimited() || onConflict == orReplace && !m.isSenders(Replace) ||
+		Switches(m.get64(m.db+dbSwitches))&RecursiveTriggers != 0 || m._sqlite3TriggersExist(parse, table, deleteToken, 0, 0) == 0 {
 		return
 	}
 	message := m.newString(fmt.Sprintf("REPLACE would delete a row of %.255s without firing its DELETE triggers, and the token lacks the right to change the schema: "+
@@ -63,7 +62,7 @@ func (m *machine) barSilentDeletions(parse, table, first int32) {
 // and which a trigger's own write hasn't asked for.
 func (m *machine) policyForNull(parse, table, oldRow, onConflict int32) int32 {
 	const before = 1 // TRIGGER_BEFORE
-	if onConflict != orReplace || !m.replacesLimited() {
+	if onConflict != orReplace || !m.servesLimited() {
 		return onConflict
 	}
 	if m.imposesReplace {

@@ -68,7 +68,7 @@ func (m *machine) checkConstraints(parse, table, entries, rows, indexes, newRow,
 	m._sqlite3GenerateConstraintChecks(parse, table, entries, rows, indexes, newRow, oldRow, changesKey, onConflict, ignore, mayReplace, changed, upsert)
 	if m.get32(mayReplace) != 0 {
 		m.askUse(parse, Replace, table)
-		m.barSilentDeletions(parse, table, first)
+		m.barSilentDeletions(parse, table, onConflict, first)
 	}
 }
 
