@@ -6,6 +6,8 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+
+	"paddock/internal/base/level"
 )
 
 const (
@@ -56,7 +58,20 @@ func (r *Record) NoteOldCopy() {
 	r.noteRewound()
 }
 
-func (r *Record) noteRewound() { r.Rewound = rand.Uint32() | 1 }
+func (r *Record) noteRewound() { r.Rewound, r.HaltedAt = rand.Uint32()|1, uint64(r.Confirmed)+1 }
+
+// findRewound is [Record.noteRewound] for a doubt that a worker has come upon. Below level 5 that may be months old, since release 0.6.0
+// looked only once a migration was due, and took writes either way. So it halts nothing there, or a roll could stop a serving cluster.
+func (r *Record) findRewound() {
+	before := r.HaltedAt
+	if r.noteRewound(); r.Level.Level < level.Fifth {
+		r.HaltedAt = before
+	}
+}
+
+// Halted says whether groups with migrations also take no writes while the record is [Record.Unconfirmed]. A doubt that release 0.6.0
+// has noted stops none. A confirmation by either release ends it.
+func (r *Record) Halted() bool { return r.HaltedAt == uint64(r.Confirmed)+1 }
 
 // Unconfirmed says whether the record may have gone back since the operator last said that it is current. Its migrations may
 // then lack an amendment, a rollback or a pause, and it may lack an order to keep. So no tenant takes a migration, and nothing expires.
@@ -92,7 +107,7 @@ func (s StoreLosses) lacksAny(now StoreLosses) bool {
 func (r *Record) NoteStoreLosses(now StoreLosses) {
 	noted := &r.StoreLosses
 	if own, asked := now.ByGroup[0]; asked && own != noted.ByGroup[0] {
-		r.noteRewound()
+		r.findRewound()
 	}
 	if noted.Map = max(noted.Map, now.Map); noted.lacksAny(now) {
 		noted.ByGroup = maps.Collect(maps.All(noted.ByGroup))

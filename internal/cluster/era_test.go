@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"paddock/internal/base/clusterid"
+	"paddock/internal/base/level"
 )
 
 func TestAnEraEndsWithItsTenantsLossAndNeverReturns(t *testing.T) {
@@ -41,6 +42,27 @@ func TestEachLossOfStoresEndsOneEra(t *testing.T) {
 			t.Errorf("step %d went from era %q to %q, and noted %v", i, before, r.Era("acme"), r.StoreLosses)
 		}
 	}
+}
+
+func TestADoubtThatMayBeFromBeforeTheUpgradeHaltsNoWrite(t *testing.T) {
+	r := &Record{Rewound: 1} // as release 0.6.0 left it
+	expect := func(when string, halted bool) {
+		t.Helper()
+		if r.Halted() != halted || !r.Unconfirmed() {
+			t.Errorf("%s, halted is %v and unconfirmed is %v", when, r.Halted(), r.Unconfirmed())
+		}
+	}
+	r.Level.Level = level.Fourth
+	r.NoteStoreLosses(StoreLosses{ByGroup: map[int]uint64{0: 7}})
+	expect("with a loss found during the roll", false)
+	r.AcceptLoss()
+	expect("on the operator's word", true)
+	r.findRewound()
+	expect("with a further doubt", true)
+	r.Confirmed, r.Rewound, r.Level.Level = r.Rewound, r.Rewound+2, level.Fifth
+	expect("once release 0.6.0 has confirmed that, and doubted again", false)
+	r.findRewound()
+	expect("with a doubt at level 5", true)
 }
 
 func TestOnlyALossThatMayReachTheRecordNeedsAConfirmation(t *testing.T) {

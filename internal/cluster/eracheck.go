@@ -127,13 +127,14 @@ func (c *EraCheck) askAll() error {
 	}
 	_, err = c.records.Update(ctx, func(r *Record) error {
 		if !c.newEra(r) {
-			r.NoteOldCopy()
+			r.NoteLoss()
+			r.findRewound()
 		}
 		return nil
 	})
 	if err == nil {
 		n.config.Logger.Warn("no worker can tell this storage from an old copy, so libSQL's embedded replicas must start afresh, " +
-			"and groups with migrations take no writes until `paddock migrate confirm`")
+			"and groups with migrations wait for `paddock migrate confirm`")
 		c.binding.EndAmnesia()
 	}
 	return err

@@ -101,6 +101,8 @@ type Record struct {
 	// the operator last said that it is current. See [Record.Unconfirmed].
 	Rewound   uint32 `json:"rewound,omitempty"`
 	Confirmed uint32 `json:"confirmed,omitempty"`
+	// HaltedAt is one more than Confirmed was when writes were last stopped. See [Record.Halted].
+	HaltedAt uint64 `json:"halted_at,omitempty"`
 
 	later map[string]json.RawMessage // the fields of a later release, which this one passes on
 }
@@ -161,7 +163,7 @@ func (r *Record) Adopt(from Record) {
 	from.Version, from.Level, from.Removed, from.Draining, from.Remembered = r.Version, r.Level, r.Removed, r.Draining, r.Remembered
 	from.Backup, from.Restoring, from.Restored, from.Restore, from.Used = r.Backup, r.Restoring, r.Restored, r.Restore, r.Used
 	from.Series, from.PastEras, from.GivenUp, from.Ended = r.Series, r.PastEras, r.GivenUp, r.Ended
-	from.StoreLosses, from.Rewound, from.Confirmed = r.StoreLosses, r.Rewound, r.Confirmed
+	from.StoreLosses, from.Rewound, from.Confirmed, from.HaltedAt = r.StoreLosses, r.Rewound, r.Confirmed, r.HaltedAt
 	from.sweepAfresh()
 	from.KeyBackups = slices.Clone(from.KeyBackups)
 	for i := range from.KeyBackups { // they still have the keys, and this cluster's backups don't go there

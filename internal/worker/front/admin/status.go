@@ -353,8 +353,11 @@ func (s survey) judgeMigrations(f *findings) {
 	}
 	plans := migrate.Plans(&s.record)
 	if slices.ContainsFunc(plans, func(p *migrate.Plan) bool { return p.Unconfirmed }) {
-		f.note("Add each group's latest migrations, repeat any amendment, rollback or pause that they lack, and then run `paddock migrate confirm`.",
-			"The migrations may have gone back with storage. No tenant takes one, and the tenants of groups with migrations refuse their applications' writes.")
+		f.note("Repeat any amendment, rollback or pause that they lack, in each group, and then run `paddock migrate confirm`.",
+			"The migrations may have gone back with storage. No tenant takes one, and those that lack one refuse their applications.")
+	}
+	if slices.ContainsFunc(plans, func(p *migrate.Plan) bool { return p.Halted }) {
+		f.note("Add each group's latest migrations, and then run `paddock migrate confirm`.", "The tenants of groups with migrations refuse their applications' writes.")
 	}
 	for _, plan := range plans {
 		if stuck := plan.Stuck(unnoted...); len(stuck) > 0 {

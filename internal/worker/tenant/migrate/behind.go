@@ -15,7 +15,7 @@ import (
 
 // Behind says whether the tenant lacks a step that its application may count on.
 func (p *Plan) Behind(tenant string, at Progress) bool {
-	if p.Unconfirmed || at.Frozen() || at.hold == api.HeldAstray || p.outdated(at) >= 0 {
+	if p.Halted || at.Frozen() || at.hold == api.HeldAstray || p.outdated(at) >= 0 || p.AwaitsConfirmation(tenant, at) {
 		return true
 	}
 	next := at.Level
@@ -53,7 +53,7 @@ func (p *Plan) Remedy(tenant string, at Progress) string {
 	if p.AwaitsConfirmation(tenant, at) {
 		return "the tenant lacks the migration " + p.Steps[at.Level].Name + ", and takes neither that nor any SQL of its application's, since " + api.WhyUnconfirmed
 	}
-	if p.Unconfirmed {
+	if p.Halted {
 		return "the tenant takes no write that a lost migration could later change, since " + api.WhyUnconfirmed
 	}
 	name := p.Steps[at.Level].Name

@@ -12,7 +12,7 @@ import (
 // The plans live in storage, and go back with it. Nothing in an old plan shows that it lacks an amendment, a rollback or a pause.
 // So once the record may have gone back, no tenant takes a step until the operator has confirmed that the plans are current.
 // A plan may also have lost a whole step, on which the application counts, and which would later convert what that writes.
-// So all writes wait too, and the operator adds such steps before confirming.
+// So all writes wait too, if the record is [cluster.Record.Halted], and the operator adds such steps before confirming.
 // One word covers all groups, since the record may also have lost a whole group.
 
 // checkWait bounds [Fleet.tryCheck].
@@ -20,7 +20,7 @@ const checkWait = time.Second
 
 // Supersedes says whether the plan is later than another of its group. It becomes unconfirmed within a revision, and confirmed by a new one.
 func (p *Plan) Supersedes(old *Plan) bool {
-	return p.Revision > old.Revision || p.Revision == old.Revision && p.Unconfirmed && !old.Unconfirmed
+	return p.Revision > old.Revision || p.Revision == old.Revision && (p.Unconfirmed && !old.Unconfirmed || p.Halted && !old.Halted)
 }
 
 // AwaitsConfirmation says whether nothing else keeps a tenant from its next step. That may have been promised in the lost history.
@@ -30,6 +30,21 @@ func (p *Plan) AwaitsConfirmation(tenant string, at Progress) bool {
 	}
 	_, due := p.For(tenant).nextIfConfirmed(at)
 	return due
+}
+
+// releasesMoreThan says whether an edit lets a step reach further tenants. In an unconfirmed plan that would stop their writes, if they still take any.
+func (p *Plan) releasesMoreThan(before []Step) bool {
+	before = (&Plan{Steps: before}).Released()
+	for i, s := range p.Released() {
+		if i >= len(before) {
+			return true
+		}
+		isNew := func(tenant string) bool { return !before[i].reaches(tenant) }
+		if was := before[i].Only; was != nil && (s.Only == nil || s.Only.Percent > was.Percent || slices.ContainsFunc(s.Only.Tenants, isNew)) {
+			return true
+		}
+	}
+	return false
 }
 
 // tryCheck lets an operator learn that the plans are unconfirmed before any tenant does. Each writer checks for itself,

@@ -139,7 +139,7 @@ func (f *Fleet) store(ctx context.Context, edit func(*Plan) error) (plan *Plan, 
 		if err := edit(plan); err != nil {
 			return err
 		}
-		if r.Unconfirmed() && len(before) == 0 && len(plan.Released()) > 0 { // which would stop the group's writes
+		if r.Unconfirmed() && !plan.Halted && plan.releasesMoreThan(before) {
 			return api.Errorf(api.Conflict, "nothing was changed, since %s", api.WhyUnconfirmed)
 		}
 		plan.date(before, f.Clock.Now())

@@ -54,12 +54,13 @@ func noGroup(name string) error {
 func PlanOf(r *cluster.Record, group string) (*Plan, error) {
 	plan, err := ReadPlan(encodedPlan(r, group))
 	plan.Group, plan.Unconfirmed = group, r.Unconfirmed() && len(plan.Steps) > 0
+	plan.Halted = plan.Unconfirmed && r.Halted()
 	return plan, err
 }
 
 // samePlan says whether a group's plan is the same in two records, without decoding it.
 func samePlan(a, b *cluster.Record, group string) bool {
-	return a.Unconfirmed() == b.Unconfirmed() && bytes.Equal(encodedPlan(a, group), encodedPlan(b, group))
+	return a.Unconfirmed() == b.Unconfirmed() && a.Halted() == b.Halted() && bytes.Equal(encodedPlan(a, group), encodedPlan(b, group))
 }
 
 func encodedPlan(r *cluster.Record, group string) []byte {
