@@ -18,20 +18,28 @@ func TestAMigrationIsRecordedForTheFrameworkThatCouldRunItAgain(t *testing.T) {
 		"django":  {"django_migrations", "CREATE TABLE django_migrations AS SELECT 'books' app, '0001' name", "INSERT INTO django_migrations VALUES ('books', '0002')"},
 		"alembic": {"alembic_version", "CREATE TABLE alembic_version AS SELECT 'a' version_num", "UPDATE alembic_version SET version_num = 'b' WHERE version_num = 'a'"},
 		"rails": {
-			"schema_migrations", "CREATE TABLE ar_internal_metadata(key); CREATE TABLE schema_migrations AS SELECT '20270101' version",
+			"schema_migrations", "CREATE TABLE schema_migrations AS SELECT '20270101' version",
 			"INSERT INTO schema_migrations VALUES ('20270102')",
 		},
 		"knex": {
 			"knex_migrations", "CREATE TABLE knex_migrations_lock AS SELECT 0 is_locked; CREATE TABLE knex_migrations AS SELECT 1 id, 'a.js' name, 1 batch, 0 migration_time",
 			"INSERT INTO knex_migrations SELECT max(id) + 1, 'b.js', max(batch) + 1, random() FROM knex_migrations",
 		},
-		"renamed":   {"history", "CREATE TABLE history(name, migration_time)", "INSERT INTO history VALUES ('b.js', random())"},
+		"renamed":   {"history", "CREATE TABLE history(id, name, batch, migration_time)", "INSERT INTO history VALUES (random(), 'b.js', 1, random())"},
 		"kysely":    {"kysely_migration", "CREATE TABLE kysely_migration AS SELECT 'a' name, 0 timestamp", "INSERT INTO kysely_migration VALUES ('b', random())"},
 		"sequelize": {"sequelizemeta", "CREATE TABLE SequelizeMeta AS SELECT 'a' name", "INSERT INTO `SequelizeMeta` VALUES ('b')"},
 		"typeorm":   {"migrations", "CREATE TABLE migrations AS SELECT 1 id, 1 timestamp, 'A1' name", "INSERT INTO migrations VALUES (random(), 2, 'B2')"},
 		"ecto":      {"schema_migrations", "CREATE TABLE schema_migrations AS SELECT 7 version, 0 inserted_at", "INSERT INTO schema_migrations VALUES (8, random())"},
-		"unknown":   {"my_migration_log", "CREATE TABLE my_migration_log AS SELECT 1 step", "INSERT INTO my_migration_log VALUES (2)"},
-		"laravel":   {"migrations", "CREATE TABLE migrations AS SELECT 'a' migration, 1 batch", "INSERT INTO migrations VALUES ('b', 2)"},
+		"sequel":    {"schema_info", "CREATE TABLE schema_info AS SELECT 9 version", "UPDATE schema_info SET version = 10"},
+		"liquibase": {
+			"databasechangelog", "CREATE TABLE DATABASECHANGELOG AS SELECT '1' ID, 'a' AUTHOR, 'log.xml' FILENAME, 1 ORDEREXECUTED",
+			"WITH n(last) AS (SELECT max(ORDEREXECUTED) FROM DATABASECHANGELOG) INSERT INTO DATABASECHANGELOG SELECT '2', 'a', 'log.xml', last + 1 FROM n",
+		},
+		"adonis": {
+			"adonis_schema", "CREATE TABLE adonis_schema_versions(version); CREATE TABLE adonis_schema(id, name, batch, migration_time)",
+			"INSERT INTO adonis_schema(name) VALUES ('b')",
+		},
+		"laravel": {"migrations", "CREATE TABLE migrations AS SELECT 'a' migration, 1 batch", "INSERT INTO migrations VALUES ('b', 2)"},
 	} {
 		in := " --group " + group
 		cli.Prints("", "group create "+group)
@@ -49,6 +57,22 @@ func TestAMigrationIsRecordedForTheFrameworkThatCouldRunItAgain(t *testing.T) {
 		cli.With("-- paddock: not for "+f.table+"\r\nUPDATE t SET x = x + 1").Prints("", "migrate amend 3_more -"+in)
 		s.sql(token, readCents).gives("701")
 	}
+
+	cli.With(rightCents+"; UPDATE schema_info SET version = 9").Fails("the framework may have run that", "migrate add - --name 4_back --group sequel")
+	cli.With("-- withdrawn").Prints("", "migrate amend 4_back - --group sequel")
+	s.sql(s.token("sequel", ""), writeCents, readCents).gives("701 500")
+}
+
+func TestOnlyAFrameworksOwnTableNeedsARecord(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	token := s.create("acme", "")
+	s.terminal().Prints("", "migrate add "+s.folderOf("1_tables.sql", `-- migrate:up
+		CREATE TABLE t AS SELECT 7 x; CREATE TABLE invoices(id, version_num, migration_time, migration_name); CREATE TABLE release(version_num);
+		CREATE TABLE immigration_fees(name); CREATE VIRTUAL TABLE migration USING fts5(version); CREATE TABLE migrations(id, name, species);
+		CREATE TABLE changelog(id, description); CREATE TABLE schema_migrations(version);`, "2_cents.sql", rightCents))
+	s.sql(token, readCents).gives("700")
+	s.sql(token, "INSERT INTO schema_migrations VALUES (1)").has("that table's tool would run it again") // since it is dbmate's
 }
 
 func TestAMigrationRepeatsNoneOfSeveralThatItsFrameworkHasRun(t *testing.T) {

@@ -29,7 +29,7 @@ func TestNoOriginMakesAMigrationRunTwiceOrNever(t *testing.T) {
 		first       = table + "; INSERT INTO runs VALUES (1);"
 	)
 	s := startSite(t, devcluster.Config{Coordinators: 1})
-	folder, path := s.folderOf("1_a.sql", first, "2_b.sql", "-- paddock: not for play_evolutions\nINSERT INTO runs VALUES (2)"), filepath.Join(t.TempDir(), "old.db")
+	folder, path := s.folderOf("1_a.sql", first, "2_b.sql", "INSERT INTO runs VALUES (2)"), filepath.Join(t.TempDir(), "old.db")
 	s.plainSQLite(path, first, "SELECT 1")
 	file, err := os.ReadFile(path)
 	s.ok(err)

@@ -10,14 +10,14 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 |---|---|---|---|---|---|---|---|
 | [sql](#sql) | 36 | 49 | 0 | 19 | 29 | 9 | 6 |
 | [transactions](#transactions) | 20 | 33 | 0 | 9 | 24 | 1 | 1 |
-| [migrations](#migrations) | 88 | 24 | 0 | 19 | 11 | 8 | 5 |
+| [migrations](#migrations) | 90 | 24 | 0 | 22 | 11 | 8 | 5 |
 | [imports](#imports) | 9 | 20 | 0 | 1 | 8 | 1 | 0 |
 | [tenants](#tenants) | 19 | 29 | 16 | 1 | 10 | 7 | 1 |
 | [backups](#backups) | 67 | 39 | 10 | 26 | 14 | 10 | 1 |
 | [replication](#replication) | 17 | 3 | 1 | 21 | 3 | 7 | 3 |
 | [storage](#storage) | 30 | 7 | 11 | 47 | 7 | 12 | 4 |
 | [cluster](#cluster) | 6 | 4 | 0 | 36 | 1 | 5 | 5 |
-| [access](#access) | 7 | 6 | 50 | 7 | 11 | 7 | 1 |
+| [access](#access) | 7 | 6 | 51 | 7 | 11 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 45 | 11 | 8 | 2 |
 | [clients](#clients) | 57 | 66 | 3 | 39 | 40 | 16 | 26 |
 | [operations](#operations) | 8 | 29 | 6 | 16 | 3 | 17 | 0 |
@@ -267,6 +267,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | Severity | Bug |
 |---|---|
 | loss | [An accepted loss forgot a `migrate skip`, and the tenant took that migration](accepted-loss-forgets-skip-and-migrates-twice.md) |
+| loss | [Active Record without its table of metadata ran a migration again](active-record-without-metadata-repeats-migration.md) |
 | loss | [`migrate add` succeeded although only a canary could have the migration](add-succeeds-behind-a-failed-canary.md) |
 | loss | [An amendment made tenants run a migration that their tool had applied](amend-reruns-tool-migration.md) |
 | loss | [A tenant that was held as astray counted as having the migration that it lacked](astray-tenant-counts-as-migrated.md) |
@@ -329,7 +330,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [Rebuilding one table let a migration commit rows that break another's deferred key](rebuild-cancels-deferred-violation.md) |
 | loss | [A table rebuild in a migration deleted the rows of child tables](rebuild-deletes-children.md) |
 | loss | [A released import took writes before its migrations, which then converted them](released-import-takes-writes-too-soon.md) |
-| loss, **open** | [A framework repeats a migration of Paddock's if its list has an ordinary name](renamed-list-repeats-migration.md) |
+| loss, **open** | [A framework repeats a migration of Paddock's if Paddock doesn't know its list](renamed-list-repeats-migration.md) |
 | loss | [The import of an embedded replica's file took a migration twice](replicas-file-repeats-migration.md) |
 | loss | [A restore or a fork of the past let an unknown import take writes](restore-ends-import-hold.md) |
 | loss | [After a restore, a migration that the content had ran again](restore-repeats-migration.md) |
@@ -337,6 +338,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [Undoing a rollback at the txid that it reported lost commits](roll-back-names-stale-txid.md) |
 | loss | [Rolling back one migration made a tenant take an earlier one twice](roll-back-repeats-earlier-migration.md) |
 | loss | [`roll-back`'s advice left a fork without the amended migration](roll-backs-advice-leaves-fork-unmigrated.md) |
+| loss | [Sequel ran a migration again that Paddock had applied](sequel-repeats-paddocks-migration.md) |
 | loss | [The skip of a later migration was forgotten with the list](skip-forgotten-with-list.md) |
 | loss | [A skip let a held import take writes, which a later migration would convert](skip-lets-import-take-writes.md) |
 | loss | [An old `release --has`, run again, lets a migration apply twice](stale-release-runs-doubted-migration.md) |
@@ -382,6 +384,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A tenant that went to sleep as astray failed every later `migrate add`](cold-astray-tenant-fails-every-add.md) |
 | outage | [Drizzle's rows from before the first migration hold every tenant, if the files are named by timestamps](drizzle-early-rows-hold-tenants.md) |
 | outage | [Rows from before the cluster's first migration held tenants](earlier-rows-hold-tenants.md) |
+| outage | [An empty file no longer withdrew a migration from a framework's tenant](empty-file-no-longer-withdraws-migration.md) |
 | outage | [Finishing an upgrade stopped the writes of tenants with a table like a list](finish-overtakes-advised-sweep.md) |
 | outage | [A worker's clean stop during a long migration takes its tenant down until the migration has run again](handover-in-migration-stops-reads.md) |
 | outage | [A migration that changed no page ran for ever](idle-migration-loops-for-ever.md) |
@@ -391,12 +394,14 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [600 KB of `<` in migrations overflowed the cluster record](migrations-overflow-cluster-record.md) |
 | outage | [Migrations that each fit their worker refuse each other for ever, and their tenants stay down](migrations-together-never-end.md) |
 | outage | [One tenant's own SQL stopped a rollback for the whole cluster](one-tenant-blocks-roll-back.md) |
+| outage | [An ordinary table passed for a framework's list, and its tenant's writes stopped](ordinary-table-stops-migrations-and-writes.md) |
 | outage | [A released tenant answered no read until its migration ended](release-blocks-reads.md) |
 | outage | [A tenant that was mended after a rollback was held again by a later amendment](released-tenant-is-held-again-by-later-amendment.md) |
 | outage | [A restore to a time after a migration held the tenants that had slept through it](restore-to-after-migration-holds-cold-tenants.md) |
 | outage | [After an upgrade, a stored migration that opens as a dump fails](stored-dump-migration-fails-after-upgrade.md) |
 | outage | [A migration that outgrows its writer's free disk starts again for ever, and its tenant stays down](tight-disk-loops-migration.md) |
 | outage | [A typing mistake in a migration stopped every tenant's writes](typo-stops-every-tenant.md) |
+| outage | [The roll from 0.6.0 stopped the writes of a cluster that nobody had confirmed](upgrade-stops-writes-of-long-unconfirmed-cluster.md) |
 | refusal | [`migrate add` stopped halfway through a folder](add-stops-halfway-through-a-tools-folder.md) |
 | refusal | [Files that were named in their order were refused, with the advice to name them in their order](advice-on-order-leads-nowhere.md) |
 | refusal | [A branch gave up on a source with a slow migration](branch-gives-up-on-slow-migration.md) |
@@ -986,6 +991,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | leak | [A limited token committed with foreign keys off](limited-token-writes-with-keys-off.md) |
 | leak | [Ended tokens worked again after the loss of two stores was accepted](lost-stores-revive-ended-tokens.md) |
 | leak | [After the secret was replaced, the next plan wrote the leaked one back](new-plan-writes-old-secret.md) |
+| leak | [A limited token's NULL got a default past a BEFORE trigger, through a view](null-gets-default-through-forwarding-trigger.md) |
 | leak | [Ended tokens worked again on an old copy of storage](old-storage-revives-ended-tokens.md) |
 | leak | [A token with no right to the schema got a default past a `BEFORE` trigger](or-replace-null-gets-round-before-trigger.md) |
 | leak | [A path could begin with one tenant's URL and reach another](prefix-hides-another-tenant.md) |

@@ -10,7 +10,7 @@ Severity: loss
 
 **Cause.** [The guard](django-runs-paddocks-migration-again.md) knew four frameworks, and let every other pass.
 
-**Fix.** Any table that looks like a list of migrations, by its name or by a column, counts as one until the migration says that it isn't, or drops it. An empty one counts too. The cost is a line in each migration for an application that has such a table for another purpose.
+**Fix.** The guard knows the lists of over 40 frameworks, by their names and columns. An empty one counts too. At first it took any table that looked like a list, which [stopped correct applications](ordinary-table-stops-migrations-and-writes.md).
 
 A list with a name of the user's choice, and only a column `name`, still passes for an ordinary table. Nothing could tell it from one. Refusing all changes of schema by clients once a tenant has migrations would have been closed altogether, but it breaks correct programs, and misses a migration that only changes rows.
 

@@ -75,11 +75,6 @@ var Tools = []Tool{
 	{Table: "__drizzle_migrations", Rows: `SELECT substr(hash, 1, 16), 1 FROM __drizzle_migrations ORDER BY rowid`, keys: File.Traits, byText: true},
 }
 
-// IsToolsTable says whether one of the [Tools] has a table of that name, which is in lower case.
-func IsToolsTable(table string) bool {
-	return slices.ContainsFunc(Tools, func(t Tool) bool { return t.Table == table })
-}
-
 // CouldList says whether a file has the form that a tool with that table runs.
 func CouldList(table string, f File) bool {
 	return slices.ContainsFunc(Tools, func(t Tool) bool { return t.Table == table && t.keys(f) != nil })

@@ -22,9 +22,12 @@ func Fold(name string) string {
 	return string(folded)
 }
 
-// WrittenTable returns the token that names the table of a statement that starts with INSERT, REPLACE, UPDATE or DELETE, or else nil.
+// WrittenTable returns the token that names the table of an INSERT, a REPLACE, an UPDATE or a DELETE, or else nil.
 func WrittenTable(sql []byte) []byte {
 	t, verb := opening(sql)
+	if is(verb, "with") {
+		verb = t.afterWith()
+	}
 	if !is(verb, "insert") && !is(verb, "replace") && !is(verb, "update") && !is(verb, "delete") {
 		return nil
 	}

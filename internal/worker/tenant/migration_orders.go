@@ -139,10 +139,11 @@ func (a *attempt) dryRun(ctx context.Context, sql string, then []string) (result
 			return a.t.tryFailedStep(s)
 		}
 		start := time.Now()
-		err := migrate.RunMindful(queryOf(s), s.Exec, sql)
+		plan := a.t.group.plan.Load()
+		err := plan.RunMindful(queryOf(s), s.Exec, sql)
 		for i := 0; i < len(then) && err == nil; i++ {
 			s.Reconnect()
-			err = migrate.RunMindful(queryOf(s), s.Exec, then[i])
+			err = plan.RunMindful(queryOf(s), s.Exec, then[i])
 		}
 		if result.MS = time.Since(start).Seconds() * 1000; err == nil {
 			result.Changes = s.Changes()

@@ -134,7 +134,7 @@ func (p *Plan) Advance(q Query, run Run, at Progress) error {
 	if err := p.relist(q, after); err != nil {
 		return during("writing "+listTable, err)
 	}
-	if err := p.Steps[at.Level].run(q, run); err != nil {
+	if err := p.run(&p.Steps[at.Level], q, run); err != nil {
 		return err
 	}
 	listed, err := q.listed()

@@ -30,7 +30,7 @@ type evidence struct {
 
 	hasTool bool // it has another tool's table of migrations
 	tool    migrationfile.Reading
-	// minded means that this is a framework's table, to which steps add rows, and that the next step checks it: see [RunMindful].
+	// minded means that this is a framework's table, to which steps add rows, and that the next step checks it: see [Plan.RunMindful].
 	minded bool
 }
 
@@ -43,8 +43,8 @@ func (p *Plan) readEvidence(q Query, s Standing) (e evidence, err error) {
 	}
 	if err == nil && e.tables[sharedTable] && s.Level < len(p.Steps) && p.Steps[s.Level].Mindful {
 		var lists []frameworkList
-		lists, err = q.frameworkLists(nil)
-		e.minded = slices.ContainsFunc(lists, func(l frameworkList) bool { return l.table == sharedTable })
+		lists, err = p.frameworkLists(q, "")
+		e.minded = slices.ContainsFunc(lists, func(l frameworkList) bool { return l.Table == sharedTable })
 	}
 	if err != nil {
 		return e, during("reading "+listTable+", or another tool's list", err)
