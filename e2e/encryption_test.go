@@ -313,6 +313,9 @@ func TestOpenTenantsOutlastTheKeyServiceAndColdOnesWaitForIt(t *testing.T) {
 		return s.admin("POST /v1/tenants/open-1/move", `{"to": "`+s.Role("worker")[i].Name+`"}`).status == http.StatusOK
 	})
 	commitAll(4)
+	if shown := s.show("cold"); shown.State != api.TenantCold || shown.Encryption != api.Encrypted {
+		t.Errorf("the tenant should have stayed cold and encrypted, but is %+v", shown)
+	}
 	s.sql(cold, "SELECT count(*) FROM t").refused(api.Unavailable).has("key service")
 	s.admin("PUT /v1/tenants/new", "").refused(api.Unavailable).has("key service")
 	s.eventually("the tenant that got no key is cold again", func() bool { return s.show("cold").State == api.TenantCold })

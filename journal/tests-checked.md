@@ -104,12 +104,12 @@ A third reviewer (a model) read every change to an existing test, and made none 
 | `e2e/manual_sessions_test.go` | A lone "…" now matches any lines. Only the page on deployment has one, and it had no such test before |
 | `tenant/evict_test.go`, the dashboard's and the others | They have moved, follow new signatures, or check more |
 
-## From 90a48ba4 to 5b2ea38d
+## From 90a48ba4 to 46e6028f
 
 A fourth reviewer (a model) read the changed and deleted lines of existing tests, and made none of those changes. The verdicts come from reading. Nobody else has checked its repairs.
 Another developer (a model) has those of prunes, tags and `backup/changed_test.go`.
 
-These were weaker without need, and are restored. Most had gone with level 3, though a part of what they showed holds at every level. None found a bug.
+These were weaker without need, and are restored. Several had gone with level 3, though a part of what they showed holds at every level. None found a bug.
 
 | What had gone | Its test now |
 |---|---|
@@ -117,6 +117,8 @@ These were weaker without need, and are restored. Most had gone with level 3, th
 | Indexes that heeded case hide no other wrong index, and no damage | `TestIndexesThatHeededCaseHideNoOtherWrongIndexAndStopNoImport` |
 | Settings are written back alike, and any bytes can be given to their reader | `settings/read_test.go`. The package had no test left |
 | A change that can't be read has no time | `TestAChangeThatCannotBeReadHasNoTime` |
+| The first two seconds of shedding after a failure | `TestAFailureInAFloodDoesNotEndTheShedding` now checks each of three seconds |
+| Only a commit may be in doubt, which had come to excuse a PRAGMA in any style of transfer | `agrees` in `clients/c/test` excuses it only in the migration that sends it |
 | The dashboard's notice of level 3 had lost its test | The notice is deleted too, since no cluster can show it |
 
 These are looser, and stay so.
@@ -126,7 +128,9 @@ These are looser, and stay so.
 | The two tests that needed `-earlier`, and so never ran in CI, are deleted | Both ran beside the real 0.5.0, which can't join this release's cluster. The released data and `TestAnyPlanOfAnEarlierReleaseDoubtsTables` show the first one's upgrade. The three tests that still take that flag pose as the earlier release without it |
 | Other tests of level 3, such as refusals of level 4's features, and repairs under either setting of `LIKE` | Their code is gone |
 | No test builds one index under both settings of `LIKE` | The engine now refuses to. A repair rebuilds such an index whatever made it wrong |
-| `verify` lets a prune be refused for the cluster's absence even with no fault, if it then succeeds with `--cluster-is-gone` | The reviewer passed this to that other developer |
+| `verify` lets a prune be refused for the cluster's absence even with no fault, if it then succeeds with `--cluster-is-gone` | That other developer chose it, since faults can hide the holds. To tie it to a fault would be stricter, and wasn't done |
+| `backup/changed_test.go` counts one read of each part of the index, and one listing of each folder, as free | The runs need those since their fixes. That developer restored the other bounds |
+| `TestAFailuresBacklogIsServedOldestFirstAndWaitsAtTheGate` first waits for the failure to be noticed | It has a real table of health in place of a flag. Its checks are the same |
 | An order with a dead worker expects `OUTCOME_UNKNOWN`, in three tests | That is the new rule. Each still checks the order's effect |
 | `TestANewEpochIsAboveAllEarlierOnes` has lost an epoch of the far future | Revoking all tokens now undoes one, which has its own test |
 | Two bodies are no longer required to go unrecognised in `stock` | They are a refused client's with their keys in another order, which must now be recognised |

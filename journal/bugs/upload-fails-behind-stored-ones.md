@@ -7,7 +7,15 @@ Severity: refusal
 **Found** by CI under the race detector, on a very busy machine. `TestSlotsMoveUnderLoadWhileStoresFail` and `TestAGroupThatMissedOnlyTheOpeningOfItsSlotsServes` both ended with "earlier uploads are slow". Nothing was lost.
 
 **Cause.** Uploads that take over half a second [narrow their gate](../uploads.md), until one runs at a time with a rest of about 2 s after it. A dozen then fill a call's 30 s, and the tests send 20 and 24 at once.
-The time in that queue counted as storage's silence. The gate is the same in 0.6.0. That follows from the error and from a simulated clock: runs on as little as a sixth of a core didn't fail, with either build.
+The time in that queue counted as storage's silence.
+
+One test alone didn't fail, even on a sixth of a core. It took four tests in one process, under the race detector and on half a core:
+
+| Build | Tests that failed with that error |
+|---|---|
+| 0.6.0 | 2 of 4 |
+| Before the fix | 1 of 4 |
+| With it, in two runs | 0 of 8. One failed otherwise, in its set-up, when stores were silent for a call's whole 30 s |
 
 **Fix.** An upload that has spent most of its 30 s behind others which were stored gets that time again, for as long as its caller waits. If the group stores none, it fails after 30 s as before.
 

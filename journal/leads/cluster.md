@@ -58,5 +58,6 @@ Two runs of `paddock verify` failed at a load of 100 to 300 on 20 cores.
 - With 1,000 workers that had started 26 s before, `node add-stores` said that a running store wasn't running, while the status said that all was well. `node list` showed it as up three minutes later. It was seen once, and not tried again.
 - While a host was being replaced, the status said that no `--domain` names a zone. The dead worker seems to count as a fourth zone.
 - A busy restored tenant's old files [may outlast the retention](../bugs/sweep-misses-late-files-of-long-restore.md) for as long as its first writer's lease lasts. That was only read.
-- `TestSlotsMoveUnderLoadWhileStoresFail` failed once under the race detector at a load of 100, when an upload ran out of time with "earlier uploads are slow". It has [since become cheaper](../store-weights.md#searching-slots).
+- `TestOpenTenantsOutlastTheKeyServiceAndColdOnesWaitForIt` failed once, when its cold tenant answered with Vault paused. That didn't recur in over 50 runs, nor had any worker the key after 36 more of its restarts.
+  The test now also checks that the tenant is still cold and encrypted, which would tell a needless wake from a creation that missed the order.
 - With storage out, `migrate status` twice took 10.002 s to fail, in `paddock verify --seed 179730587` at a load of 110. It may wait for storage twice.

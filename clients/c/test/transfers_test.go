@@ -187,7 +187,8 @@ func (a *application) transfer(style string) (said string, entries int) {
 var (
 	// A transaction that has begun is said to be lost. Until then, the error is the refusal itself.
 	unapplied = regexp.MustCompile(`STREAM_EXPIRED|UNAUTHORIZED|not Paddock's`)
-	mayCommit = regexp.MustCompile(`(?i)"sql":"(commit|release|pragma (defer_)?foreign_keys =)`)
+	mayCommit = regexp.MustCompile(`(?i)"sql":"(commit|release)`)
+	setsKeys  = regexp.MustCompile(`(?i)"sql":"pragma (defer_)?foreign_keys =`)
 )
 
 // agrees says whether a transfer has left what the application was told.
@@ -200,7 +201,7 @@ func agrees(style, said string, entries int, struck string, m *mishap) bool {
 	case struck == "" || m.heals:
 		return false
 	case strings.Contains(said, "OUTCOME_UNKNOWN"):
-		return (entries == 0 || entries == 2) && mayCommit.MatchString(struck)
+		return (entries == 0 || entries == 2) && (mayCommit.MatchString(struck) || style == "unkeyed" && setsKeys.MatchString(struck))
 	}
 	return entries == 0 && unapplied.MatchString(said)
 }

@@ -72,10 +72,11 @@ func TestAFailureInAFloodDoesNotEndTheShedding(t *testing.T) {
 		c, _, failed := behindFailure()
 		c.keepSending(2000, 3*time.Second)
 		failed.Store(true)
-		c.keepSending(2000, 2*time.Second) // in which the worker notices
-		before := c.refused.Load()
-		if c.keepSending(2000, time.Second); c.refused.Load()-before < 1000 {
-			t.Errorf("it shed %d, and %d before the failure", c.refused.Load()-before, before)
+		for second := range 3 { // in which the worker notices
+			before := c.refused.Load()
+			if c.keepSending(2000, time.Second); c.refused.Load()-before < 1000 {
+				t.Errorf("in second %d of the failure it shed %d", second, c.refused.Load()-before)
+			}
 		}
 		c.all.Wait()
 	})
