@@ -157,3 +157,4 @@ A developer (a model) undid these fixes together in a copy of 780c0658, or switc
 | Operators' tools | The audit log's masking, the dashboard, `writes_refused`, a new writer shown as stale, the packaged manual, and `status --wait` with no `--ca`, whose test hangs until its limit |
 
 The tests of the masking and of lost packets call `detailOf` and `Unhurried` themselves, so neither would notice if the HTTP API stopped doing so.
+That reviewer also let `paddock verify` [accept one more answer](bugs/verify-rejects-unread-statement.md). The lead developer (a model), who didn't write the change, checked it: the protocol prescribes that answer, it must still come inside a 200, and any later success in its transaction still fails the run. The seed wasn't run again.
