@@ -3,6 +3,7 @@ package e2e
 import (
 	"crypto/sha256"
 	"fmt"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -37,7 +38,7 @@ func TestAMigrationIsRecordedForTheFrameworkThatCouldRunItAgain(t *testing.T) {
 		},
 		"adonis": {
 			"adonis_schema", "CREATE TABLE adonis_schema_versions(version); CREATE TABLE adonis_schema(id, name, batch, migration_time)",
-			"INSERT INTO adonis_schema(name) VALUES ('b')",
+			"INSERT INTO adonis_schema(id, name) SELECT max(rowid), 'b' FROM adonis_schema",
 		},
 		"laravel": {"migrations", "CREATE TABLE migrations AS SELECT 'a' migration, 1 batch", "INSERT INTO migrations VALUES ('b', 2)"},
 	} {
@@ -91,13 +92,23 @@ func TestAMigrationRepeatsNoneOfSeveralThatItsFrameworkHasRun(t *testing.T) {
 		django + rightCents + "; INSERT INTO django_migrations VALUES ('books', 'b'); INSERT INTO django_migrations VALUES ('books', 'c')",
 		django + rightCents + "; INSERT INTO django_migrations VALUES ('books', 'b'), ('books', 'c')",
 		django + rightCents + "; INSERT OR IGNORE INTO django_migrations VALUES ('books', 'b'), ('books', 'c')",
+		django + rightCents + "; INSERT INTO django_migrations VALUES ('books', 'b'), ('books', 'c') EXCEPT SELECT * FROM main.django_migrations",
+		django + rightCents + "; WITH n(name) AS (VALUES ('b'), ('c')) INSERT INTO django_migrations SELECT 'books', name FROM n WHERE name NOT IN (SELECT name FROM django_migrations)",
+		alembic + rightCents + "; DELETE FROM alembic_version; INSERT INTO alembic_version VALUES ('b')",
 	} {
 		cli.With(step).Fails("the framework (may have|has) run that", command)
 		s.sql(token, readCents).gives("700")
 		command = "migrate amend 2_both -"
 	}
-	cli.With(toC+"UPDATE t SET x = x + 1; INSERT INTO django_migrations VALUES ('books', 'c'), ('books', 'd')").Prints("", command)
+	cli.With(toC+"UPDATE t SET x = x + 1; INSERT OR IGNORE INTO django_migrations VALUES ('books', 'c'), ('books', 'd') EXCEPT SELECT * FROM django_migrations").Prints("", command)
 	s.sql(token, readCents).gives("701")
+}
+
+func TestATemplateWithAnUnvouchedListIsToldWhatToDo(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	dump := filepath.Join(s.folderOf("seed.sql", "BEGIN; CREATE TABLE libsql_migrations(name, applied_at); COMMIT;"), "seed.sql")
+	s.terminal().Fails("make the template from its export", "template create seed "+dump)
 }
 
 func TestAToolRunsNoMigrationAgainThatPaddockHasApplied(t *testing.T) {

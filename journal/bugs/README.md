@@ -10,7 +10,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 |---|---|---|---|---|---|---|---|
 | [sql](#sql) | 36 | 49 | 0 | 19 | 29 | 9 | 6 |
 | [transactions](#transactions) | 20 | 33 | 0 | 9 | 24 | 1 | 1 |
-| [migrations](#migrations) | 90 | 24 | 0 | 22 | 11 | 8 | 5 |
+| [migrations](#migrations) | 91 | 24 | 0 | 22 | 12 | 8 | 5 |
 | [imports](#imports) | 9 | 20 | 0 | 1 | 8 | 1 | 0 |
 | [tenants](#tenants) | 19 | 29 | 16 | 1 | 10 | 7 | 1 |
 | [backups](#backups) | 67 | 39 | 10 | 26 | 14 | 10 | 1 |
@@ -308,6 +308,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [`add --has` succeeded, and ran those very migrations again](has-is-ignored-for-import-before-finish.md) |
 | loss | [`add --has` made tenants that it never named skip migrations](has-skips-migration-of-unnamed-tenant.md) |
 | loss | [A migration ran twice if another tool ran it after a `--has`](has-speaks-for-tools-later-run.md) |
+| loss | [A record that skipped existing rows hid that the framework had run the migration](idempotent-record-hides-frameworks-run.md) |
 | loss | [An import of an export skipped migrations on the word of a tool that its tenant no longer believed](import-believes-overruled-tool.md) |
 | loss | [An import silently overruled `--has`](import-overrules-has-and-skips-migration.md) |
 | loss | [Knex ran a migration again that Paddock had applied](knex-runs-paddocks-migration-again.md) |
@@ -412,6 +413,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A folder of Play's was refused for `;;` in a comment](play-comment-refuses-stored-folder.md) |
 | refusal | [Prisma's push fails on a tenant that has had a fix](prisma-push-fails-after-fix.md) |
 | refusal | [`backup restore` holds a template's tenant that had never run SQL](restore-holds-unused-tenant.md) |
+| refusal | [`template create` asked for `--has`, which it lacks](template-is-told-to-use-flag-it-lacks.md) |
 | refusal | [One unreadable record of a deleted tenant blocked every rollback](unreadable-deleted-record-blocks-roll-back.md) |
 | minor | [A change of migrations answered early, if a worker noted a failure meanwhile](add-answers-before-tenants-are-looked-at.md) |
 | minor | [A migration stayed stuck after its only stuck tenant was deleted](deleted-tenant-keeps-migration-stuck.md) |

@@ -45,15 +45,40 @@ func WrittenTable(sql []byte) []byte {
 	return name
 }
 
-// SkipsConflicts says whether a write has OR IGNORE or DO NOTHING.
-func SkipsConflicts(sql []byte) bool {
-	t, last := opening(sql)
-	for word := t.next(); word != nil; last, word = word, t.next() {
-		if is(last, "or") && is(word, "ignore") || is(last, "do") && is(word, "nothing") {
-			return true
+// InsertedRows returns a query for the rows that an INSERT or a REPLACE offers its table, or "" if it has no such part.
+// The query's tables lack the qualifier main, so that a common table expression can stand in for them.
+func InsertedRows(sql []byte) string {
+	var with, rows []byte
+	t, word := opening(sql)
+	part, depth := &with, 0
+	for ; word != nil; word = t.next() {
+		peek := t
+		next := peek.next()
+		switch {
+		case depth > 0:
+		case part == &with && (is(word, "insert") || is(word, "replace")):
+			part = nil
+		case part == nil && (is(word, "values") && is(next, "(") || is(word, "select") || is(word, "with")):
+			part = &rows
+		case is(word, ";"), is(word, "returning"), is(word, "on") && is(next, "conflict"):
+			t, part = tokens{}, nil
+		}
+		if is(word, "(") {
+			depth++
+		} else if is(word, ")") {
+			depth--
+		}
+		if IsName(word, "main") && is(next, ".") {
+			t = peek
+		} else if part != nil {
+			space := t.rest[:len(t.rest)-len(TrimStart(t.rest))]
+			*part = append(append(*part, word...), space...)
 		}
 	}
-	return false
+	if rows == nil {
+		return ""
+	}
+	return string(with) + "SELECT * FROM (" + string(rows) + "\n)"
 }
 
 // A Watcher is given each statement of a script, and calls run for it, which returns how many rows the statement itself has changed.

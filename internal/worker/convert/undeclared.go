@@ -12,6 +12,11 @@ import (
 
 // An export and the shell's dump say which migrations they have, and how they compute. This file refuses any other copy, where that matters.
 
+// ErrUnvouchedList is the refusal of [Converter.RefuseList].
+var ErrUnvouchedList = api.Errorf(api.Conflict, "the copy has the table %s, but as another program's dump, a replica or a file in WAL mode, it may have more migrations than that lists. "+
+	"Add your migrations to this cluster if it lacks them, and name the last that the copy has with --has NAME. "+
+	"An export needs no --has, and nor does a dump by this release's `paddock shell`", sqltext.MigrationsTable)
+
 // RefuseList is for a copy that has the list of migrations as its tenant stored it, which may lack what was done by hand.
 func (v Converter) RefuseList(ctx context.Context, file *fsutil.TempFile, size int64, how api.Import) (int64, error) {
 	if how.Has != "" || how.Branch {
@@ -22,9 +27,7 @@ func (v Converter) RefuseList(ctx context.Context, file *fsutil.TempFile, size i
 		if err != nil || len(found) == 0 {
 			return err
 		}
-		return api.Errorf(api.Conflict, "the copy has the table %s, but as another program's dump, a replica or a file in WAL mode, it may have more migrations than that lists. "+
-			"Add your migrations to this cluster if it lacks them, and name the last that the copy has with --has NAME. "+
-			"An export needs no --has, and nor does a dump by this release's `paddock shell`", sqltext.MigrationsTable)
+		return ErrUnvouchedList
 	})
 }
 

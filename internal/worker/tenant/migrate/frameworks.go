@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -45,6 +46,7 @@ func disclaimed(sql string) set {
 type frameworkList struct {
 	migrationfile.Framework // with the table's real name
 
+	had      set // the keys of all rows that it has had since the step began
 	recorded bool
 }
 
@@ -64,7 +66,7 @@ func (p *Plan) frameworkLists(q Query, sql string) (lists []frameworkList, _ err
 		if i < 0 || table == sharedTable && columns["version"] && (columns["dirty"] || len(columns) == 1 && p.usesDbmate(sql)) {
 			continue
 		}
-		list := frameworkList{Framework: migrationfile.Frameworks[i]}
+		list := frameworkList{Framework: migrationfile.Frameworks[i], had: set{}}
 		list.Table = table
 		lists = append(lists, list)
 	}
@@ -85,12 +87,22 @@ func (l *frameworkList) rows(q Query) (set, error) {
 	return rows, during("reading "+l.Table, err)
 }
 
-// gained returns how many rows are of migrations that the table didn't stand for before.
-func (l *frameworkList) gained(before, after set) int64 {
-	if l.Counts && slices.Compare(after.sorted(), before.sorted()) < 0 {
+// gained returns how many rows are of migrations that the table hasn't stood for.
+func (l *frameworkList) gained(rows set) int {
+	if l.Counts && slices.Compare(rows.sorted(), []string{slices.Max(append(l.had.sorted(), ""))}) < 0 {
 		return 0
 	}
-	return int64(len(unlisted(after.sorted(), before)))
+	return len(unlisted(rows.sorted(), l.had))
+}
+
+// meant returns how many rows an INSERT would add if the table were empty. So neither a filter nor OR IGNORE hides one that is there.
+func (l *frameworkList) meant(q Query, statement []byte) (int, error) {
+	rows := sqltext.InsertedRows(statement)
+	if rows == "" {
+		return 0, nil
+	}
+	values, err := q(fmt.Sprintf(`WITH %s AS (SELECT * FROM main.%[1]s WHERE 0) SELECT 1 FROM (%s) LIMIT %d`, sqltext.QuoteName(l.Table), rows, maxRows))
+	return len(values), unlessSpoilt(err) // the statement reports its own mistakes, and only the real table has a rowid
 }
 
 // record runs a statement that writes the table. Each row that it means to write must be news.
@@ -99,15 +111,17 @@ func (l *frameworkList) record(q Query, statement []byte, run func() (changed in
 	if err != nil {
 		return err
 	}
-	if sqltext.SkipsConflicts(statement) {
-		return refusal("it may skip a row of %s, which would hide that the framework has run that migration. Use a plain INSERT", l.Table)
+	maps.Copy(l.had, before)
+	meant, err := l.meant(q, statement)
+	if err != nil {
+		return err
 	}
 	changed, err := run()
 	if err != nil {
 		return err
 	}
 	after, err := l.rows(q)
-	if l.recorded = true; err == nil && (changed == 0 || !sqltext.Starts(statement, "delete") && l.gained(before, after) < changed) {
+	if l.recorded = true; err == nil && (changed == 0 || !sqltext.Starts(statement, "delete") && l.gained(after) < max(meant, int(changed))) {
 		return refusal("`%.200s` adds nothing to %s for some migration, so the framework may have run that one on this tenant. "+
 			"Run the rest with the framework too, and then skip this migration there", sqltext.TrimStart(statement), l.Table)
 	}
