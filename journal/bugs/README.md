@@ -9,7 +9,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, not fixed |
 |---|---|---|---|---|---|---|---|
 | [sql](#sql) | 36 | 49 | 0 | 19 | 29 | 9 | 6 |
-| [transactions](#transactions) | 20 | 33 | 0 | 9 | 24 | 1 | 1 |
+| [transactions](#transactions) | 20 | 33 | 0 | 9 | 25 | 1 | 1 |
 | [migrations](#migrations) | 91 | 24 | 0 | 22 | 12 | 8 | 5 |
 | [imports](#imports) | 9 | 20 | 0 | 1 | 8 | 1 | 0 |
 | [tenants](#tenants) | 19 | 29 | 16 | 1 | 10 | 7 | 1 |
@@ -239,6 +239,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [With `--concurrent`, BEGIN IMMEDIATE after a PRAGMA fails on any unrelated commit](begin-immediate-after-pragma-takes-no-turn.md) |
 | refusal | [Blind inserts and increments conflict when their table has an ordinary trigger](blind-inserts-conflict.md) |
 | refusal | [Blind inserts and increments now conflict, when the transaction that inserted first commits second](blind-writes-conflict.md) |
+| refusal | [Builds of two releases lent each other transactions, and lost some](builds-of-two-releases-lend-transactions.md) |
 | refusal | [A change of a tenant's limits lost the transactions whose `COMMIT` was under way](change-of-limits-loses-waiting-commit.md) |
 | refusal | [A blind insert in a writer's first concurrent transaction conflicts with an ordinary one's](first-concurrent-insert-conflicts.md) |
 | refusal | [A clean stop or a move rolls back a short transaction when many are queued](handover-cuts-short-transaction-of-queue.md) |

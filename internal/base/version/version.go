@@ -6,13 +6,14 @@ import (
 	"sync"
 )
 
-// number is that of the latest release. packaging/build reads this line.
-const number = "0.6.0"
+// number is that of the release that this code is, or will be. Workers lend transactions only within one version, so
+// raise it with the first change after a release. packaging/build reads this line.
+const number = "0.7.0"
 
 // release is set by packaging/build.
 var release string
 
-// String returns a package's version. For any other build it returns the latest release's, with the commit if Go recorded that.
+// String returns a package's version. For any other build it returns that number, with the commit if Go recorded that.
 var String = sync.OnceValue(func() string {
 	if release != "" {
 		return release
