@@ -20,6 +20,7 @@ const (
 var open = []bug{
 	{"abandoned-transactions-refuse-writes", always, 1, 15},
 	{"alter-column-refused-for-shared-counter", always, 1, 5},
+	{"blind-record-repeats-migration", always, 1, 5},
 	{"closed-websocket-stream-rolls-back", always, 1, 5},
 	{"contentless-search-index-stays-wrong", always, 1, 5},
 	{"copy-before-has-repeats-migration", always, 1, 5},

@@ -10,7 +10,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 |---|---|---|---|---|---|---|---|
 | [sql](#sql) | 36 | 49 | 0 | 19 | 29 | 9 | 6 |
 | [transactions](#transactions) | 20 | 33 | 0 | 9 | 25 | 1 | 1 |
-| [migrations](#migrations) | 91 | 24 | 0 | 22 | 12 | 8 | 5 |
+| [migrations](#migrations) | 92 | 24 | 0 | 22 | 12 | 8 | 6 |
 | [imports](#imports) | 9 | 20 | 0 | 1 | 8 | 1 | 0 |
 | [tenants](#tenants) | 19 | 29 | 16 | 1 | 10 | 7 | 1 |
 | [backups](#backups) | 67 | 39 | 10 | 26 | 14 | 10 | 1 |
@@ -274,6 +274,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A tenant that was held as astray counted as having the migration that it lacked](astray-tenant-counts-as-migrated.md) |
 | loss | [A tenant that was restored from a backup took a migration twice](backup-restore-repeats-migration.md) |
 | loss | [A group's `--has none` ran the first migration on a dump that was loaded afterwards](baseline-speaks-for-later-dump.md) |
+| loss, **open** | [Paddock repeats a framework's migration if its record doesn't say what it follows](blind-record-repeats-migration.md) |
 | loss | [A branch's file could take its group's first migration twice](branch-file-repeats-first-migration.md) |
 | loss | [An ordinary comment switched between a migration's halves](comment-switches-migration-half.md) |
 | loss, **limit** | [A copy from between a change by hand and its `--has` takes that migration again](copy-before-has-repeats-migration.md) |
