@@ -265,7 +265,8 @@ func (c *checkout) keptMemory(answerBytes int) int64 {
 	if o := c.x.req.offered; o != nil {
 		answerBytes += o.Bytes + len(c.x.req.Body)
 	}
-	return int64(c.stored.Size()+answerBytes) + c.x.occupied()
+	own := int64(c.stored.Size()+answerBytes) + c.x.footprint()
+	return own + c.x.holdSchema(own)
 }
 
 // keep claims the memory of a stream that the writer is about to hold.

@@ -29,19 +29,20 @@ const (
 
 // A Database serves one tenant while this worker is its writer.
 type Database struct {
-	engine   *Engine
-	name     string
-	id       lease.TenantID
-	serial   uint64 // tells it from every other Database of the engine, earlier ones too
-	pages    *pages.DB
-	limits   atomic.Pointer[Limits]
-	schema   sqlite.SchemaSlot // as last seen; may be empty
-	shapes   hrana.Shapes
-	habits   concurrent.Habits
-	hotspots concurrent.Hotspots
-	rowIDs   *concurrent.RowIDs
-	earlier  earlier
-	plain    plainCommits
+	engine      *Engine
+	name        string
+	id          lease.TenantID
+	serial      uint64 // tells it from every other Database of the engine, earlier ones too
+	pages       *pages.DB
+	limits      atomic.Pointer[Limits]
+	schema      sqlite.SchemaSlot // as last seen; may be empty
+	heldSchemas heldSchemas
+	shapes      hrana.Shapes
+	habits      concurrent.Habits
+	hotspots    concurrent.Hotspots
+	rowIDs      *concurrent.RowIDs
+	earlier     earlier
+	plain       plainCommits
 
 	turn         fair.Queue // its holder alone uses pages.Writer
 	abandoned    abandoned

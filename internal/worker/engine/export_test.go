@@ -16,6 +16,9 @@ func (e *Engine) Running() (waiting int, bytes int64) { return e.cpu.Waiting(), 
 // SchemaBytes returns the memory of the schemas that it keeps.
 func (e *Engine) SchemaBytes() int64 { return e.schemas.Used() }
 
+// HeldAndIdle returns the memory that counts for streams that wait, and for idle connections.
+func (e *Engine) HeldAndIdle() (held, idle int64) { return e.held.Used(), e.pool.Stats().IdleBytes }
+
 // KeepsSchema says whether the next request will find the schema in memory.
 func (d *Database) KeepsSchema() bool { return d.schema.Load() != nil }
 

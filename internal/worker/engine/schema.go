@@ -2,8 +2,10 @@ package engine
 
 import (
 	"context"
+	"sync"
 
 	"paddock/internal/base/loop"
+	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine/sqlite"
 )
 
@@ -57,4 +59,61 @@ type schemaMeter meter
 func (s *schemaMeter) Grow(bytes int64) error {
 	m := (*meter)(s)
 	return m.offTheClock(func() error { return m.claimMemory(bytes) })
+}
+
+// heldSchemas has one claim for each edition that a database's streams hold while they wait for their clients.
+type heldSchemas struct {
+	mu        sync.Mutex
+	byEdition map[uint64]*heldSchema
+}
+
+type heldSchema struct {
+	claim   *admit.Claim
+	streams int
+}
+
+// holdSchema joins the claim for its connection's schema. It makes that only if the tenant's share has room for it and for own bytes
+// more. Otherwise it returns what the session must claim itself, since one claim may pass the share where two may not.
+func (s *session) holdSchema(own int64) (unclaimed int64) {
+	var schema sqlite.SchemaMemory
+	if s.conn != nil {
+		schema = s.conn.SchemaMemory()
+	}
+	if schema.Bytes == 0 || schema.Edition == s.heldEdition {
+		return 0
+	}
+	s.leaveSchema()
+	d := s.owner
+	d.heldSchemas.mu.Lock()
+	defer d.heldSchemas.mu.Unlock()
+	held := d.heldSchemas.byEdition[schema.Edition]
+	if held == nil {
+		held = &heldSchema{claim: d.engine.held.Claim(d.name)}
+		if held.claim.Share(schema.Bytes+own) != nil {
+			return schema.Bytes
+		}
+		held.claim.Force(schema.Bytes)
+		if d.heldSchemas.byEdition == nil {
+			d.heldSchemas.byEdition = map[uint64]*heldSchema{}
+		}
+		d.heldSchemas.byEdition[schema.Edition] = held
+	}
+	held.streams++
+	s.heldEdition = schema.Edition
+	return 0
+}
+
+func (s *session) leaveSchema() {
+	if s.heldEdition == 0 {
+		return
+	}
+	all := &s.owner.heldSchemas
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	held := all.byEdition[s.heldEdition]
+	if held.streams--; held.streams == 0 {
+		held.claim.Release()
+		delete(all.byEdition, s.heldEdition)
+	}
+	s.heldEdition = 0
 }

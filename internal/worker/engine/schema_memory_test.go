@@ -94,6 +94,28 @@ func TestOpenTransactionsClaimTheirSchemas(t *testing.T) {
 	t.Errorf("%d transactions hold a schema of %d bytes each", len(tenants), size)
 }
 
+func TestConnectionsThatShareASchemaCountItOnce(t *testing.T) {
+	const streams, size = 20, 900_000
+	e := newEngineWith(t, engine.Config{BusyMemory: 256 << 20})
+	tn := newTenant(t, e, longView(7, size)+counter)
+	var ends []func()
+	for range streams {
+		s := tn.stream()
+		_, err := s.try(execute(`BEGIN TRANSACTION READONLY`), execute(count))
+		must(t, err)
+		ends = append(ends, func() { s.want(`ROLLBACK`, "") })
+	}
+	if held, _ := e.HeldAndIdle(); held < size || held > streams*size/2 {
+		t.Errorf("the open transactions have claimed %d bytes", held)
+	}
+	for _, end := range ends {
+		end()
+	}
+	if held, idle := e.HeldAndIdle(); held > size/2 || idle < size || idle > streams*size {
+		t.Errorf("%d bytes are still claimed, and the idle connections count as %d", held, idle)
+	}
+}
+
 func TestALargeSchemaIsReadUnderAClaim(t *testing.T) {
 	e := newEngineWith(t, engine.Config{BusyMemory: 2 << 20})
 	tn := newTenant(t, e, longView(7, 900_000))

@@ -25,6 +25,8 @@ type session struct {
 	kept     *admit.Claim  // its part of the memory for held streams
 	memory   int64         // its part of Database.memory
 
+	heldEdition uint64 // of the schema that it holds in Database.heldSchemas, or 0
+
 	state       txn.State
 	tx          transaction
 	defines     bool // it may have changed the schema or its statistics
@@ -92,12 +94,16 @@ func (s *session) footprint() int64 {
 	return s.conn.Memory() + s.tx.memory()
 }
 
-// occupied is the footprint with the connection's schema. The worker's pools count that, and the tenant's limit doesn't.
+// occupied is the footprint with the connection's schema, unless that is counted elsewhere. The tenant's limit leaves the schema out.
 func (s *session) occupied() int64 {
 	if s.conn == nil {
 		return 0
 	}
-	return s.footprint() + s.conn.SchemaMemory()
+	schema := s.conn.SchemaMemory()
+	if schema.Edition == s.heldEdition || schema.Edition == s.owner.schema.Load().Memory().Edition {
+		return s.footprint()
+	}
+	return s.footprint() + schema.Bytes
 }
 
 // ordinaryMemory is what a connection may take without counting towards its tenant's total.
@@ -170,6 +176,7 @@ func (s *session) dropConn() {
 
 func (s *session) forgetConn() {
 	s.conn = nil
+	s.leaveSchema()
 	if s.memory != 0 {
 		s.owner.memory.Add(-s.memory)
 		s.memory = 0

@@ -135,10 +135,11 @@ type Conn struct {
 	committed           bool  // the running statement has committed to the draft
 	cause               error // why we made the running statement fail
 
-	idleList  *idleList // that it is or was last on. This and the rest belong to the pool
-	group     group
-	idleBytes int64
-	lent      int64 // see freeLoan
+	idleList   *idleList // that it is or was last on. This and the rest belong to the pool
+	group      group
+	idleBytes  int64
+	idleSchema SchemaMemory
+	lent       int64 // see freeLoan
 }
 
 const setup = `

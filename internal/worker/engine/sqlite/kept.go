@@ -157,5 +157,23 @@ func (s *Schema) weight() int64 {
 	return s.ownBytes() + s.edition.share.Load()
 }
 
-// SchemaMemory returns what c's schema takes beside [Conn.Memory]. c keeps that in use, even if the cache has dropped it.
-func (c *Conn) SchemaMemory() int64 { return c.schema.weight() }
+// A SchemaMemory is what a connection's schema takes beside [Conn.Memory]. The connection keeps that in use, even if the cache has
+// dropped it. All that have the same edition hold it together, so whoever counts connections counts it once.
+type SchemaMemory struct {
+	Edition uint64
+	Bytes   int64
+}
+
+// smallSchema is the weight up to which a schema counts as part of its connection.
+const smallSchema = 16 << 10
+
+// Memory is zero for a small schema, and for nil.
+func (s *Schema) Memory() SchemaMemory {
+	if s == nil || s.edition == nil || s.weight() <= smallSchema {
+		return SchemaMemory{}
+	}
+	return SchemaMemory{s.edition.Serial, s.weight()}
+}
+
+// SchemaMemory returns that of c's schema.
+func (c *Conn) SchemaMemory() SchemaMemory { return c.schema.Memory() }

@@ -29,8 +29,9 @@ type Pool struct {
 
 	mu         sync.Mutex
 	byClass    map[class]*idleList
-	particular int   // of those, that can serve only one schema
-	lent       int64 // see freeLoan
+	particular int                   // of those, that can serve only one schema
+	lent       int64                 // see freeLoan
+	schemas    map[uint64]editionUse // of the idle connections, by their editions
 	stats      PoolStats
 }
 
@@ -68,7 +69,7 @@ type PoolStats struct {
 
 // NewPool returns a pool whose idle connections take at most maxBytes.
 func NewPool(tempDir string, maxBytes int64) *Pool {
-	return &Pool{tempDir: tempDir, maxBytes: maxBytes, byClass: map[class]*idleList{}}
+	return &Pool{tempDir: tempDir, maxBytes: maxBytes, byClass: map[class]*idleList{}, schemas: map[uint64]editionUse{}}
 }
 
 // Resize changes the most that the idle connections may take.
@@ -207,6 +208,23 @@ func (p *Pool) remove(c *Conn) {
 	}
 	p.stats.Idle--
 	p.stats.IdleBytes -= c.idleBytes
+	p.countSchema(c.idleSchema, -1)
+}
+
+// countSchema notes that one idle connection more or less has the schema.
+func (p *Pool) countSchema(schema SchemaMemory, change int64) {
+	if schema.Bytes == 0 {
+		return
+	}
+	use := p.schemas[schema.Edition]
+	p.stats.IdleBytes -= use.bytes
+	if use.slots += change; use.slots == 0 {
+		delete(p.schemas, schema.Edition)
+		return
+	}
+	use.bytes = max(use.bytes, schema.Bytes)
+	p.stats.IdleBytes += use.bytes
+	p.schemas[schema.Edition] = use
 }
 
 // Put takes back a detached connection, and rolls back its transaction.
@@ -217,7 +235,7 @@ func (p *Pool) Put(c *Conn) {
 		return
 	}
 	of, idle := c.class(), spare{c, thisCore(), c.version, time.Now()}
-	c.idleBytes = c.Memory() + c.SchemaMemory() + connGoBytes
+	c.idleBytes, c.idleSchema = c.Memory()+connGoBytes, c.SchemaMemory()
 	p.mu.Lock()
 	p.lent, c.lent = p.lent-c.lent, 0
 	if of.particular() {
@@ -231,6 +249,7 @@ func (p *Pool) Put(c *Conn) {
 	c.idleList.spares = append(c.idleList.spares, idle)
 	p.stats.Idle++
 	p.stats.IdleBytes += c.idleBytes
+	p.countSchema(c.idleSchema, 1)
 	full := p.full()
 	p.mu.Unlock()
 	if full {
