@@ -106,6 +106,31 @@ func TestNoPolicyOnConflictsTakesALimitedTokenAroundATrigger(t *testing.T) {
 	}
 }
 
+// One statement fires the trigger "record" under both the schema's REPLACE and the sender's, in either order.
+func TestASendersReplaceIsToldFromTheSchemasInOneTrigger(t *testing.T) {
+	t.Parallel()
+	const clean, post = `DELETE FROM drafts WHERE id = new.id;`, `INSERT INTO events VALUES (new.id, new.cents);`
+	for _, steps := range []string{clean + post, post + clean} {
+		tn := newTenant(t, newEngine(t), `
+			CREATE TABLE orders(id INTEGER PRIMARY KEY, cents);
+			CREATE TABLE drafts(id);
+			CREATE TABLE events(ref, cents);
+			CREATE TABLE ledger(ref UNIQUE, cents);
+			INSERT INTO ledger VALUES (1, 100), ('draft 2', 100);
+			INSERT INTO drafts VALUES (2);
+			CREATE TRIGGER keep BEFORE DELETE ON ledger BEGIN SELECT RAISE(ABORT, 'posted'); END;
+			CREATE TRIGGER record AFTER INSERT ON events BEGIN INSERT INTO ledger VALUES (new.ref, new.cents); END;
+			CREATE TRIGGER dropped AFTER DELETE ON drafts BEGIN REPLACE INTO events VALUES ('draft ' || old.id, 0); END;
+			CREATE TRIGGER ordered AFTER INSERT ON orders BEGIN `+steps+` END`)
+		s := &stream{tn: tn, rights: rights.NoSchema}
+		if got := s.run(`REPLACE INTO orders VALUES (1, 5)`).told(); !strings.Contains(got, "without firing its DELETE triggers") {
+			t.Errorf("with %s the sender's REPLACE gave %q", steps, got)
+		}
+		s.want(`REPLACE INTO orders VALUES (2, 7)`, "")
+		s.want(`SELECT cents FROM ledger ORDER BY ref`, "100;7;0")
+	}
+}
+
 func TestALimitedTokensUpsertsWork(t *testing.T) {
 	t.Parallel()
 	s := &stream{tn: newTenant(t, newEngine(t), guardedSchema), rights: rights.NoSchema}

@@ -47,6 +47,11 @@ func (m *machine) compileTrigger(parse, trigger, table, onConflict int32) int32 
 	onConflict = m.policyOfTriggers(onConflict)
 	outer := m.imposesReplace
 	m.imposesReplace = onConflict == orReplace && m.isSenders(Replace)
+	if m.imposesReplace {
+		// A statement has one program for each trigger and policy, and the schema's own REPLACE may need another. SQLite
+		// tells them apart by the whole number, and compiles by its lowest byte.
+		onConflict |= 1 << 8
+	}
 	m.inSchemas++
 	program := m._getRowTrigger(parse, trigger, table, onConflict)
 	m.inSchemas--
