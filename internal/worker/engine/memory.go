@@ -35,6 +35,11 @@ func (d *Database) reserve(ctx context.Context, req *Request, bytes int64) error
 	if req.memory.Release(); bytes == 0 {
 		return nil
 	}
+	return d.awaitMemory(ctx, req, bytes)
+}
+
+// awaitMemory grows the claim of a request whose SQL hasn't begun.
+func (d *Database) awaitMemory(ctx context.Context, req *Request, bytes int64) error {
 	patience, claim := memoryPatience, d.claim(req)
 	if !req.Deadline.IsZero() {
 		patience = time.Until(req.Deadline)

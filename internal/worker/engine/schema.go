@@ -61,6 +61,13 @@ func (s *schemaMeter) Grow(bytes int64) error {
 	return m.offTheClock(func() error { return m.claimMemory(bytes) })
 }
 
+// An earlyClaim is a [schemaMeter] for a request whose SQL hasn't begun.
+type earlyClaim executor
+
+func (x *earlyClaim) Grow(bytes int64) error {
+	return x.db.awaitMemory(x.ctx, x.req, x.req.bodyMemory+bytes)
+}
+
 // heldSchemas has one claim for each edition that a database's streams hold while they wait for their clients.
 type heldSchemas struct {
 	mu        sync.Mutex

@@ -117,26 +117,30 @@ func TestConnectionsThatShareASchemaCountItOnce(t *testing.T) {
 }
 
 func TestALargeSchemaIsReadUnderAClaim(t *testing.T) {
-	e := newEngineWith(t, engine.Config{BusyMemory: 2 << 20})
-	tn := newTenant(t, e, longView(7, 900_000))
-	free := e.FillRunning()
-	must(t, tn.RereadSchema(t.Context())) // a standby does without
-	equal(t, tn.KeepsSchema(), false)
-	answered := make(chan struct{})
-	go func() {
-		defer close(answered)
-		tn.stream().want(`SELECT 1 FROM sqlite_schema WHERE 0`, "")
-	}()
-	for e.WaitingForMemory() == 0 {
-		select {
-		case <-answered:
-			t.Fatal("the schema was read with no memory")
-		default:
-			runtime.Gosched()
+	for _, first := range []string{`SELECT 1 WHERE 0`, `BEGIN TRANSACTION READONLY`} {
+		e := newEngineWith(t, engine.Config{BusyMemory: 2 << 20})
+		tn := newTenant(t, e, longView(7, 900_000))
+		s := tn.stream()
+		s.want(first, "")
+		free := e.FillRunning()
+		must(t, tn.RereadSchema(t.Context())) // a standby does without
+		equal(t, tn.KeepsSchema(), false)
+		answered := make(chan struct{})
+		go func() {
+			defer close(answered)
+			s.want(`SELECT 1 FROM sqlite_schema WHERE 0`, "")
+		}()
+		for e.WaitingForMemory() == 0 {
+			select {
+			case <-answered:
+				t.Fatalf("after %s, the request didn't wait for memory", first)
+			default:
+				runtime.Gosched()
+			}
 		}
+		equal(t, tn.KeepsSchema(), false)
+		free()
+		<-answered
+		equal(t, tn.KeepsSchema(), true)
 	}
-	equal(t, tn.KeepsSchema(), false)
-	free()
-	<-answered
-	equal(t, tn.KeepsSchema(), true)
 }
