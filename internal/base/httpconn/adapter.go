@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 
 	"github.com/valyala/fasthttp"
 	"golang.org/x/sync/semaphore"
@@ -15,11 +16,11 @@ import (
 )
 
 // A call for an adapter is held whole. A proxy can't check its token first. So all the large ones share
-// a budget of the process, which counts their bytes as they come. Another bounds what it takes to convert them.
+// a budget of the process, which counts their bytes as they come, by their owners. Another bounds what it takes to convert them.
 const (
 	maxAdaptedBody  = 4 << 20
 	adaptedPiece    = 32 << 10 // the first is outside the budget
-	adaptedBodyRoom = 8 * maxAdaptedBody
+	adaptedBodyRoom = 16 * maxAdaptedBody
 	conversionRoom  = 128 << 20
 	freeConversion  = 8 * adaptedPiece
 )
@@ -28,7 +29,46 @@ var errAdaptedFull = api.Errorf(api.Overloaded, "the server is holding too many 
 
 var conversions = semaphore.NewWeighted(conversionRoom)
 
-var adaptedBodies = semaphore.NewWeighted(adaptedBodyRoom)
+var adaptedBodies = struct {
+	sync.Mutex
+	free int64
+	held map[string]int64 // by owner
+}{free: adaptedBodyRoom, held: map[string]int64{}}
+
+// A bodyClaim is one call's part of that budget.
+type bodyClaim struct {
+	owner string
+	bytes int64
+}
+
+// grow fails if the owner would hold more than it leaves free.
+func (c *bodyClaim) grow(more int64) error {
+	if more <= 0 {
+		return nil
+	}
+	all := &adaptedBodies
+	all.Lock()
+	defer all.Unlock()
+	if all.held[c.owner]+more > all.free-more {
+		return errAdaptedFull
+	}
+	all.held[c.owner] += more
+	all.free, c.bytes = all.free-more, c.bytes+more
+	return nil
+}
+
+func (c *bodyClaim) release() {
+	if c.bytes == 0 {
+		return
+	}
+	all := &adaptedBodies
+	all.Lock()
+	defer all.Unlock()
+	all.free += c.bytes
+	if all.held[c.owner] -= c.bytes; all.held[c.owner] == 0 {
+		delete(all.held, c.owner)
+	}
+}
 
 // adapterFor returns the adapter for the request's path and the path of its pipeline, if it has one.
 func adapterFor(x *fasthttp.RequestCtx) (_ *hrana.Adapter, pipeline string) {
@@ -54,12 +94,17 @@ func (s *Server) handleAdapted(x *fasthttp.RequestCtx, body *Body) error {
 	if adapter == nil || !x.IsPost() {
 		return s.config.Handle(x, body)
 	}
+	var claim bodyClaim
+	defer claim.release()
 	if s.config.Authenticate != nil {
-		body.err = s.config.Authenticate(x) // Handle then refuses the call as it does any other, and can't read its body
+		claim.owner, body.err = s.config.Authenticate(x) // Handle then refuses the call as it does any other, and can't read its body
 	}
 	if body.err == nil {
-		pipeline, reserved, err := convert(Context(x), adapter, body)
-		defer adaptedBodies.Release(reserved)
+		if claim.owner == "" {
+			token, _ := BearerToken(x)
+			claim.owner = path + " " + string(token)
+		}
+		pipeline, err := convert(Context(x), adapter, body, &claim)
 		if err != nil {
 			return err
 		}
@@ -74,47 +119,43 @@ func (s *Server) handleAdapted(x *fasthttp.RequestCtx, body *Body) error {
 	return adaptAnswer(x, adapter, keeper)
 }
 
-// convert returns a call's pipeline, and how much of the budget that holds.
-func convert(ctx context.Context, adapter *hrana.Adapter, body *Body) (_ []byte, reserved int64, _ error) {
-	text, reserved, err := readAdapted(body)
+// convert returns a call's pipeline, which claim then covers.
+func convert(ctx context.Context, adapter *hrana.Adapter, body *Body, claim *bodyClaim) ([]byte, error) {
+	text, err := readAdapted(body, claim)
 	if err != nil {
-		return nil, reserved, err
+		return nil, err
 	}
 	if needed := adapter.Memory(text); needed > conversionRoom {
-		return nil, reserved, api.Errorf(api.TooLarge, "this call has too many statements and arguments: send it to %s", suffixes[PipelineV2])
+		return nil, api.Errorf(api.TooLarge, "this call has too many statements and arguments: send it to %s", suffixes[PipelineV2])
 	} else if needed > freeConversion {
 		if conversions.Acquire(ctx, needed) != nil { // whoever holds that waits for nothing
-			return nil, reserved, errAdaptedFull
+			return nil, errAdaptedFull
 		}
 		defer conversions.Release(needed)
 	}
 	pipeline, err := adapter.Request(text)
 	if err != nil {
-		return nil, reserved, api.Errorf(api.BadRequest, "the request can't be read: %v", err)
+		return nil, api.Errorf(api.BadRequest, "the request can't be read: %v", err)
 	}
-	more := max(int64(len(pipeline))-adaptedPiece-reserved, 0)
-	if !adaptedBodies.TryAcquire(more) {
-		return nil, reserved, errAdaptedFull
-	}
-	return pipeline, reserved + more, nil
+	return pipeline, claim.grow(int64(len(pipeline)) - adaptedPiece - claim.bytes)
 }
 
 // readAdapted takes room as the bytes come, since anyone can announce a large body and send nothing.
-func readAdapted(body *Body) (_ []byte, reserved int64, _ error) {
+func readAdapted(body *Body, claim *bodyClaim) ([]byte, error) {
 	var text bytes.Buffer
 	for {
 		n, err := text.ReadFrom(io.LimitReader(body, adaptedPiece))
 		switch {
 		case text.Len() > maxAdaptedBody || body.Left() > maxAdaptedBody:
-			return nil, reserved, api.Errorf(api.TooLarge, "this call may have %d bytes: send a larger one to %s", maxAdaptedBody, suffixes[PipelineV2])
+			return nil, api.Errorf(api.TooLarge, "this call may have %d bytes: send a larger one to %s", maxAdaptedBody, suffixes[PipelineV2])
 		case err != nil:
-			return nil, reserved, unreadable(err)
+			return nil, unreadable(err)
 		case n < adaptedPiece:
-			return text.Bytes(), reserved, nil
-		case !adaptedBodies.TryAcquire(adaptedPiece):
-			return nil, reserved, errAdaptedFull
+			return text.Bytes(), nil
 		}
-		reserved += adaptedPiece
+		if err := claim.grow(adaptedPiece); err != nil {
+			return nil, err
+		}
 	}
 }
 

@@ -41,7 +41,8 @@ type Config struct {
 	Handle func(*fasthttp.RequestCtx, *Body) error
 	Refuse func(*fasthttp.RequestCtx, error)
 	// Authenticate, if set, checks the token of a call that must be converted for Handle, before its body is read.
-	Authenticate func(*fasthttp.RequestCtx) error
+	// It returns the token's tenant, if that has one.
+	Authenticate func(*fasthttp.RequestCtx) (tenant string, _ error)
 	// Start begins a plain request for SQL, or a WebSocket's, as a [mux.Handler] does. Without it, Handle gets all requests.
 	Start  func(context.Context, Peer, mux.Request[[]byte], mux.Answerer)
 	TLS    *tls.Config   // nil for plain HTTP

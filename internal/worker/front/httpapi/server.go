@@ -71,9 +71,9 @@ func New(cfg Config) *Server {
 	s.routes()
 	s.http = httpconn.NewServer(httpconn.Config{
 		Handle: s.dispatch, Refuse: s.refuse, Start: s.start, TLS: cfg.TLS, Idle: cfg.Idle, Connections: cfg.Connections, Logger: cfg.Logger,
-		Authenticate: func(x *fasthttp.RequestCtx) error {
-			_, err := s.authenticate(x)
-			return err
+		Authenticate: func(x *fasthttp.RequestCtx) (string, error) {
+			claims, err := s.authenticate(x)
+			return claims.Tenant, err
 		},
 	})
 	return s

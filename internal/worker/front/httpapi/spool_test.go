@@ -188,3 +188,39 @@ func TestUnreadAnswersOfAnAdapterHoldUpNoOther(t *testing.T) {
 		t.Errorf("another tenant got %d %.100q", got.status, got.body)
 	}
 }
+
+// The slow tenant's calls are ever smaller, so that they fill all the room that they can get.
+func TestSlowCallsOfAnAdapterHoldUpNoOther(t *testing.T) {
+	running, done := make(chan struct{}), make(chan struct{})
+	r := newRig(t, func(_ context.Context, req *call.Request) (call.Answer, error) {
+		if req.Tenant == "slow" {
+			running <- struct{}{}
+			<-done
+		}
+		return call.Answer{Body: []byte(`{"results":[{"response":{"result":7}}]}`)}, nil
+	}, func(c *Config) { c.Spool, c.Bodies = admit.NewPool("disk", 1<<30), admit.NewPool("bodies", 1<<30) })
+	defer close(done)
+	ask := func(tenant string, size int) <-chan int {
+		body, status := `{"stmt":{"sql":"`+strings.Repeat(" ", size)+`"}}`, make(chan int, 1)
+		req, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+r.addr+"/db/"+tenant+"/v1/execute", strings.NewReader(body))
+		req.Header.Set("Authorization", "Bearer "+token.Admin(secret))
+		go func() {
+			defer close(status)
+			if resp, err := http.DefaultClient.Do(req); err == nil {
+				resp.Body.Close()
+				status <- resp.StatusCode
+			}
+		}()
+		return status
+	}
+	for size := 4_000_000; size > 200_000; {
+		select {
+		case <-running:
+		case <-ask("slow", size):
+			size /= 2
+		}
+	}
+	if status := <-ask("other", 1_000_000); status != http.StatusOK {
+		t.Errorf("another tenant got %d", status)
+	}
+}
