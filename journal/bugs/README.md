@@ -17,8 +17,8 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [replication](#replication) | 17 | 3 | 1 | 21 | 3 | 7 | 3 |
 | [storage](#storage) | 30 | 7 | 11 | 47 | 7 | 12 | 4 |
 | [cluster](#cluster) | 6 | 4 | 0 | 36 | 1 | 5 | 5 |
-| [access](#access) | 7 | 6 | 51 | 7 | 11 | 7 | 1 |
-| [overload](#overload) | 0 | 0 | 0 | 45 | 11 | 8 | 2 |
+| [access](#access) | 7 | 6 | 52 | 7 | 11 | 7 | 1 |
+| [overload](#overload) | 0 | 0 | 0 | 45 | 15 | 8 | 2 |
 | [clients](#clients) | 57 | 66 | 3 | 39 | 40 | 16 | 26 |
 | [operations](#operations) | 8 | 29 | 6 | 16 | 3 | 17 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 12 | 0 |
@@ -1002,6 +1002,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | leak | [Adding an issuer again revived the tokens that its removal had ended](removed-issuers-tokens-come-back.md) |
 | leak | [A tenant's revocation that had to be repeated was undone by an old copy of storage](repeated-revocation-is-forgotten.md) |
 | leak | [A token with no right to the schema got around triggers by its policy on conflicts](replace-gets-round-triggers-of-no-schema-token.md) |
+| leak | [A limited token's OR REPLACE overwrote a protected row through a trigger that the schema also fires with REPLACE](replace-reuses-trigger-compiled-for-schema.md) |
 | leak | [A replaced writer served a transaction's new reads, to a revoked token](replaced-writer-serves-reads.md) |
 | leak | [A restart gave a provider's withdrawn key another five minutes](restart-prolongs-withdrawn-key.md) |
 | leak | [A worker that missed a revocation, and restarts while storage is down, takes the revoked token](restarted-worker-takes-revoked-token.md) |
@@ -1112,8 +1113,12 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A neighbour's arguments count against a tenant's `memory_bytes`, so its tiny statements fail](neighbour-uses-up-memory-limit.md) |
 | refusal | [Open tenants are refused as if they were cold](open-tenants-are-refused-as-cold.md) |
 | refusal | [A report that shared its cores is refused after a failover](report-loses-its-turns-at-failover.md) |
+| refusal | [Reading a large schema again rolled back open transactions](reread-of-schema-loses-open-transactions.md) |
+| refusal | [A tenant with 1,000 tables could keep only 13 transactions open](shared-schema-refuses-open-transactions.md) |
+| refusal | [One tenant's slow calls of /v1/execute got other tenants' refused](slow-adapted-calls-refuse-other-tenants.md) |
 | refusal | [A forwarded answer that was still arriving over a slow link got 504 at 9 s](slow-answer-gets-504.md) |
 | refusal | [A cursor or an export that is read slowly, but steadily, is cut off](slow-cursor-cut.md) |
+| refusal | [A slow import with one long value got other tenants' large queries refused](slow-import-refuses-other-tenants-answers.md) |
 | refusal | [A writer whose links gain 400 ms sheds a steady load with 429](slow-link-gives-429.md) |
 | minor | [Tenants' shares of a busy CPU are only roughly equal](cpu-shares-are-unequal.md) |
 | minor | [A failed worker's requests could slip past their line](crowd-slips-past-its-line.md) |
