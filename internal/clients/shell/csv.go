@@ -19,10 +19,12 @@ const byteOrderMark = "\ufeff"
 func csvField(v any) string {
 	field := text(v)
 	if v == "" || strings.ContainsAny(field, ",;\t\"\r\n") || field != strings.TrimSpace(field) {
-		return `"` + strings.ReplaceAll(field, `"`, `""`) + `"`
+		return quoteCSV(field)
 	}
 	return field
 }
+
+func quoteCSV(field string) string { return `"` + strings.ReplaceAll(field, `"`, `""`) + `"` }
 
 var (
 	formula        = regexp.MustCompile(`^\s*[-+=@]|^[\t\r]`)
@@ -40,6 +42,18 @@ func spreadsheetField(v any) string {
 		v = innerFormula.ReplaceAllString(s, "$1'$2")
 	}
 	return csvField(v)
+}
+
+// spreadsheetLine returns a row's fields. To a spreadsheet that doesn't split at commas, a line that begins with a
+// negative number is one formula, so its texts are quoted, which makes them strings there.
+func spreadsheetLine(values []any) []string {
+	fields := cells(values, spreadsheetField)
+	for i := 1; i < len(fields) && strings.HasPrefix(fields[0], "-"); i++ {
+		if _, is := values[i].(string); is && !strings.HasPrefix(fields[i], `"`) {
+			fields[i] = quoteCSV(fields[i])
+		}
+	}
+	return fields
 }
 
 // A csvReader reads records. Its input is UTF-8, or UTF-16 with a byte order mark.

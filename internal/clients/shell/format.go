@@ -99,12 +99,12 @@ func (p *Rows) Row(values []any) error {
 	case "table":
 		return p.align(cells(values, tableField))
 	case "csv":
-		return p.line(cells(values, spreadsheetField), ",", "\r\n")
+		return p.line(spreadsheetLine(values), ",", "\r\n")
 	case EitherCSV:
 		if at := slices.IndexFunc(values, func(v any) bool { return spreadsheetField(v) != csvField(v) }); at >= 0 {
 			return fmt.Errorf("a spreadsheet might run the text %.60q as a formula: give --mode csv to guard against that, or --mode raw-csv to have it as it is", values[at])
 		}
-		fallthrough
+		return p.line(spreadsheetLine(values), ",", "\n")
 	case "raw-csv":
 		return p.line(cells(values, csvField), ",", "\n")
 	}

@@ -43,6 +43,17 @@ func TestNoSeparatorSplitsAFormulaOutOfAText(t *testing.T) {
 	}
 }
 
+func TestNoTextContinuesANegativeNumber(t *testing.T) {
+	for _, mode := range []string{"csv", EitherCSV} {
+		var out strings.Builder
+		rows := NewRows(&out, mode)
+		err := cmp.Or(rows.Row([]any{int64(-5), "0+SUM(7*7)", nil, int64(1), `a"`}), rows.Row([]any{int64(5), "a"}), rows.Flush())
+		if got, want := strings.Fields(out.String()), []string{`-5,"0+SUM(7*7)",,1,"a"""`, "5,a"}; err != nil || !slices.Equal(got, want) {
+			t.Errorf("%s gave %q, %v", mode, got, err)
+		}
+	}
+}
+
 func TestCSVForAnUnknownReaderStopsBeforeAFormula(t *testing.T) {
 	var out strings.Builder
 	rows := NewRows(&out, EitherCSV)
@@ -54,7 +65,7 @@ func TestCSVForAnUnknownReaderStopsBeforeAFormula(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 	}
-	if err := rows.Flush(); err != nil || out.String() != "a,b\n-12.50,a=b\n" {
+	if err := rows.Flush(); err != nil || out.String() != "a,b\n-12.50,\"a=b\"\n" {
 		t.Errorf("got %q, %v", &out, err)
 	}
 }
