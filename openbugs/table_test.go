@@ -32,6 +32,7 @@ var open = []bug{
 	{"gateway-delivers-abandoned-call", always, 1, 5},
 	{"go-pool-refuses-one-correct-call", always, 1, 5},
 	{"handmade-copy-repeats-migration", always, 1, 5},
+	{"joined-socket-requests-share-result-limit", always, 1, 5},
 	{"knex-keeps-broken-connection", always, 1, 8},
 	{"knex-stays-in-transaction-after-failed-commit", always, 1, 5},
 	{"large-request-passes-the-bound", sometimes, 1, 20},

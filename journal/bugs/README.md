@@ -17,9 +17,9 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [replication](#replication) | 17 | 3 | 1 | 21 | 3 | 7 | 3 |
 | [storage](#storage) | 30 | 7 | 11 | 47 | 7 | 12 | 4 |
 | [cluster](#cluster) | 6 | 4 | 0 | 36 | 1 | 5 | 5 |
-| [access](#access) | 7 | 6 | 52 | 7 | 11 | 7 | 1 |
+| [access](#access) | 7 | 6 | 53 | 7 | 11 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 45 | 15 | 8 | 2 |
-| [clients](#clients) | 57 | 66 | 3 | 39 | 40 | 16 | 26 |
+| [clients](#clients) | 57 | 66 | 3 | 39 | 41 | 16 | 27 |
 | [operations](#operations) | 8 | 29 | 6 | 16 | 3 | 17 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 12 | 0 |
 
@@ -981,6 +981,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | leak | [An administrative call ran on after its token had ended](admin-call-outlives-its-token.md) |
 | leak | [The audit log kept the values in a migration](audit-log-keeps-migration-values.md) |
 | leak | [A claim named `Sub` took the place of `sub`](claim-in-other-case-replaces-subject.md) |
+| leak | [A negative number in a CSV's first column made a formula of the next text](csv-negative-number-starts-formula.md) |
 | leak | [A secret's first admin token works again on empty storage, though it was rotated out](empty-storage-revives-admin-token.md) |
 | leak | [An empty token file ran as the admin, and some commands took an empty flag for none](empty-value-widens-command.md) |
 | leak | [An ended token could accept the loss of stores at a worker that missed its end](ended-token-accepts-loss-of-stores.md) |
@@ -1312,6 +1313,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal, **open** | [A pool of libsql-client-go has one correct call refused](go-pool-refuses-one-correct-call.md) |
 | refusal | [The JavaScript `transaction` fails when its WebSocket's server restarts](helper-gives-up-on-closed-socket.md) |
 | refusal | [An HTTP/1.0 request for an export or a long cursor got a chunked body](http10-gets-chunks.md) |
+| refusal, **open** | [Queries that queue on one WebSocket stream share one `result_bytes`](joined-socket-requests-share-result-limit.md) |
 | refusal | [A gateway's echo of the stamp leaves a JavaScript client with a wrong clock refused for good](joined-stamps-break-js-clock.md) |
 | refusal | [A JavaScript feed fails on a URL that the SQL client takes](js-feed-refuses-clients-url.md) |
 | refusal | [Through `paddock-fetch`, a named or admin token couldn't read the past](js-fetch-cannot-read-the-past.md) |
