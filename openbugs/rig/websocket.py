@@ -29,5 +29,8 @@ class Socket:
             self.conn.sendall(bytes([0x8A, 0x80 | len(ping)]) + bytes(4) + ping)
 
     def receive(self) -> Any:
-        size = self.incoming.read(2)[1]
-        return json.loads(self.incoming.read(size if size < 126 else int.from_bytes(self.incoming.read(2))))
+        message, flags = b"", 0
+        while not flags & 0x80:  # which marks its last frame
+            flags, size = self.incoming.read(2)
+            message += self.incoming.read(size if size < 126 else int.from_bytes(self.incoming.read(2)))
+        return json.loads(message)
