@@ -16,7 +16,7 @@ import (
 func (p *Provisioner) load(ctx context.Context, body io.Reader, file *sqlitefile.File, how api.Import) (size int64, err error) {
 	dump := &spooledDump{rest: body}
 	defer dump.close()
-	if err = dump.receive(p.tempDir, 2*how.MaxBytes); err == nil { // blobs are in hexadecimal
+	if err = dump.receive(ctx, p.tempDir, 2*how.MaxBytes); err == nil { // blobs are in hexadecimal
 		size, err = p.Editor.Load(ctx, dump, file.TempFile, file.Size, how)
 	}
 	if len(dump.parts) > 0 {
@@ -39,7 +39,7 @@ type spooledDump struct {
 }
 
 // receive takes up to about limit bytes, and leaves the disk as much room as it takes.
-func (d *spooledDump) receive(dir string, limit int64) error {
+func (d *spooledDump) receive(ctx context.Context, dir string, limit int64) error {
 	for size := int64(0); d.rest != nil && size < limit && room.Local().Fits(size+2*spoolPart) == nil; size += spoolPart {
 		part, err := fsutil.CreateTemp(dir, "dump")
 		if err != nil {
@@ -49,8 +49,10 @@ func (d *spooledDump) receive(dir string, limit int64) error {
 		switch _, err := io.CopyN(part, d.rest, min(spoolPart, limit-size)); {
 		case err == io.EOF:
 			d.rest = nil
+		case api.CodeOf(err) != "", ctx.Err() != nil:
+			return cmp.Or(ctx.Err(), err)
 		case err != nil:
-			return err
+			return api.Errorf(api.BadDatabase, "the dump can't be loaded: %v", err)
 		}
 	}
 	return nil
