@@ -1,14 +1,18 @@
-# A transaction's statement is refused only after 11 s
+# `paddock verify` blamed a healthy worker for a paused one's late answer
 
-Status: open
+Status: fixed
 Area: cluster
 Severity: minor
 
-- Symptom: A statement inside a transaction gets `STREAM_EXPIRED` after 11 s, where the bound is 10 s
-- Trigger: Its writer is killed just as it answers, while another worker is paused
-- Remedy: Run the transaction again
+**Found** by a developer (a model), in one of seven runs of `TestARestartBesideASilentNode/worker` during [the work on overload](../overload-redesign.md).
 
-**Found** by a developer (a model), in one of seven runs of `TestARestartBesideASilentNode/worker` during [the work on overload](../overload-redesign.md), on a very busy machine. It didn't show in five runs from before that work, which is too few to rule that out as the cause. Nothing was lost or wrong.
+**How it showed** A statement "via worker-3" got `STREAM_EXPIRED` after 11.2 s, just as the paused worker-0 resumed.
 
-**Cause.** Not traced. The statement went through a third worker, and was sent a millisecond before both faults. Its refusal says that there was no proof of the killed writer's answer, and came as the paused worker resumed.
-That proof is awaited for `vouchTimeout`, which is 2 s, and a request is held for 9 s. So our guess is that the two add up.
+**Cause** The record was wrong. Some transactions send each request to any worker, and the history named the worker that was drawn. But this one had a WebSocket, which stays with the worker of its `BEGIN`.
+That was worker-0, whose log is the only one with the request: `took=11.069s attempts=1`. A paused worker is excused. The same mistake could also excuse a healthy worker for a late answer.
+
+**Wrong guess** That the hold of 9 s and the 2 s for a proof had added up. [They could](proof-outlasts-the-hold.md), but didn't here.
+
+**Fix** The history names the worker at the socket's other end. The checker, its limits and the requests are as they were.
+
+**Test** `TestASendOverWebSocketIsRecordedAtTheWorkerOfItsSocket`.

@@ -103,6 +103,9 @@ func (w *Workload) send(to Worker, req request) (r reply) {
 			to.URL = w.TimedProxy
 		}
 	}
+	if req.stream != nil && req.stream.socket != nil { // a stream can't leave its socket
+		to = req.stream.server
+	}
 	r.Step, r.Lengthy, r.Worker, r.Start = req.step, req.lengthy, to.Name, w.History.Now()
 	status, header, body, err := w.share(to, req)
 	r.Shared = !errors.Is(err, errNotShared)

@@ -46,6 +46,7 @@ type response struct {
 type socketStream struct {
 	*socket
 	tenant *tenant
+	server Worker // at the socket's other end
 	id     int
 }
 
@@ -54,7 +55,7 @@ func (w *Workload) converse(to Worker, req request) (int, http.Header, []byte, e
 	st := req.stream
 	var requests []object
 	if st.socket == nil {
-		st.socket = w.socketTo(socketKey{to, st.tenant})
+		st.socket, st.server = w.socketTo(socketKey{to, st.tenant}), to
 		st.id, requests = st.newID(nil), append(requests, object{"type": "open_stream"})
 	}
 	for _, r := range req.requests {
