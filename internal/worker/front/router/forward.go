@@ -46,17 +46,13 @@ func unanswered(node string, err error) *call.Refusal {
 }
 
 // exchange makes one call. Once that is sent, only the reply can say that it never ran (E4). So no error
-// of this worker's own keeps its chain, where a code would pass for such a promise.
+// of this worker's own keeps its chain, where a code would pass for such a promise. An answer with a condition still needs [Router.finish].
 func (r *Router) exchange(ctx context.Context, a routing.Attempt, req *call.Request, budget peer.Budget) (call.Answer, error) {
 	node := a.Node
 	header, body := encodeAttempt(a, req)
 	if !streams(req.Op) {
 		reply, err := r.Peers.CallWithin(ctx, req.Room, budget, node, peer.Forward, header, body)
-		answer, err := decodeReply(a, reply, err)
-		if answer.Condition.Lease == 0 || err != nil {
-			return answer, err
-		}
-		return r.finish(ctx, node, req.Tenant, answer)
+		return decodeReply(a, reply, err)
 	}
 	kind := peer.Forward
 	if req.Op == call.Export {

@@ -43,6 +43,25 @@ func TestOnlyTheWriterCanSayThatASentRequestNeverRan(t *testing.T) {
 	}
 }
 
+func TestTheWaitForAProofEndsWithTheRequestsTime(t *testing.T) {
+	for _, size := range []int{1, 1 << 20} { // the loop forwards only small requests itself
+		f := newFleet(t, onB, time.Minute)
+		f.expect(t, "b")
+		f.routers["a"].Finish = func(_, _ string, _ lease.Condition, done func(error)) {
+			late := time.AfterFunc(20*time.Second, func() { done(nil) })
+			t.Cleanup(func() { late.Stop() })
+		}
+		f.on("b", func(context.Context, *call.Request) (call.Answer, error) {
+			return call.Answer{Route: onB, Condition: lease.Condition{Lease: 1}}, nil
+		})
+		req := request()
+		req.Patience, req.Body = time.Second, make([]byte, size)
+		if _, err := f.routers["a"].Serve(t.Context(), req); err == nil || call.AsRefusal(err).Code != api.OutcomeUnknown {
+			t.Errorf("a request of %d bytes gave %v", size, err)
+		}
+	}
+}
+
 // A slowMemoryHolder runs meanwhile, as an answer arrives.
 type slowMemoryHolder struct {
 	starvedMemoryHolder

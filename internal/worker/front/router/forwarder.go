@@ -76,7 +76,14 @@ func (c *forwarder) send() {
 		return
 	}
 	c.stage.Store(idle)
-	go func() { w.end(w.exchange(w.ctx, c.Attempt, c.req, w)) }()
+	go func() {
+		answer, err := w.exchange(w.ctx, c.Attempt, c.req, w)
+		if answer.Condition.Lease != 0 && err == nil {
+			w.proving.Store(true)
+			answer, err = w.finish(w.ctx, c.Node, c.req.Tenant, answer)
+		}
+		w.end(answer, err)
+	}()
 }
 
 func (c *forwarder) receive() {
@@ -92,6 +99,7 @@ func (c *forwarder) receive() {
 		c.end(c.answer, err)
 		return
 	}
+	w.proving.Store(true)
 	c.stage.Store(unfinished)
 	w.Finish(c.req.Tenant, c.Node, c.answer.Condition, c.proved)
 }

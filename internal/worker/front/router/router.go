@@ -145,7 +145,11 @@ func (r *Router) Ask(ctx context.Context, node string, req *call.Request) (call.
 	ctx, cancel := context.WithTimeout(ctx, req.Patience+r.Hold/20)
 	defer cancel()
 	r.forwards.Inc()
-	return r.exchange(ctx, routing.Attempt{Node: node, Mode: routing.Direct}, req, req.MemoryHolder)
+	answer, err := r.exchange(ctx, routing.Attempt{Node: node, Mode: routing.Direct}, req, req.MemoryHolder)
+	if answer.Condition.Lease == 0 || err != nil {
+		return answer, err
+	}
+	return r.finish(ctx, node, req.Tenant, answer)
 }
 
 // Stranded says whether a request for the tenant would first have to find a writer. If its route names this worker, here decides.

@@ -22,6 +22,7 @@ func (r *Router) attempt(ctx context.Context, a routing.Attempt, req *call.Reque
 	w.caller, w.node, w.tenant = ctx, a.Node, req.Tenant
 	w.key, w.memoryHolder, w.report, w.done = req.Key.ID, req.MemoryHolder, req.Report, done
 	w.answering.Store(false)
+	w.proving.Store(false)
 	w.decider = r.table.NewWatch(a, req, r.Peers.Now())
 	w.timer.Reset(w.decider.FirstLook())
 	if r.packs(req) {
@@ -72,6 +73,7 @@ type watch struct {
 	report       func(time.Duration) // likewise
 	ran          atomic.Int64        // as last reported
 	answering    atomic.Bool
+	proving      atomic.Bool
 	over         atomic.Bool // set by whoever comes first: the attempt with its result, or the watch as it gives up
 }
 
@@ -104,6 +106,9 @@ func (w *watch) run() {
 	for !w.over.Load() {
 		if w.answering.Load() {
 			w.decider.Answering()
+		}
+		if w.proving.Load() {
+			w.decider.Proving()
 		}
 		w.decider.Ran(time.Duration(w.ran.Load()))
 		action := w.decider.Look(w.Peers.Now())

@@ -42,6 +42,7 @@ type Watch struct {
 	arrival         arrival
 	silent          bool // node was, at the last look
 	answering       bool
+	proving         bool
 	missed          int // questions in vain, those of the tenant's other attempts included
 	turn            Turn
 }
@@ -76,6 +77,9 @@ func (w *Watch) Ran(ran time.Duration) { w.ran = ran }
 
 // Answering notes that the answer has begun to arrive. Probes may then be late for being queued behind it.
 func (w *Watch) Answering() { w.answering = true }
+
+// Proving notes that the whole answer has come, and waits for its proof (C8). So no SQL is running any more.
+func (w *Watch) Proving() { w.proving = true }
 
 // NewWatch returns the watch of an attempt.
 func (t *Table) NewWatch(a Attempt, req *call.Request, now time.Duration) Watch {
@@ -123,7 +127,7 @@ func (w *Watch) Look(now time.Duration) Action {
 	w.silent = peers.Late(w.node)
 	w.noteArrival(now)
 	switch {
-	case w.silent && left <= 0 && !w.answering:
+	case w.silent && left <= 0 && !w.answering, w.proving && left < -overrun:
 		return Action{Kind: GiveUp}
 	case left < -overrun && w.arrival == delayed && w.smallSQL && w.ran == 0 && !w.answering:
 		return Action{Kind: GiveUp} // it still waits there, by a deadline that is as much later, or its refusal is on its way
