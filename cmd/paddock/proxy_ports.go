@@ -20,6 +20,9 @@ import (
 
 // A proxy that overlaps with the next holds no client up, and can let WebSockets end by themselves.
 // On SIGUSR2 a proxy starts its successor, and that stops it once it is ready.
+//
+// A replaced proxy may go on serving sockets, and systemd would start no other while it does. So it ends when the port
+// has no proxy left. All of them share a pipe, which each holds open for writing until it is replaced.
 
 // predecessorVariable tells a successor the process id of the proxy whose ports it has inherited.
 const predecessorVariable = "PREDECESSOR_PID"
@@ -27,12 +30,17 @@ const predecessorVariable = "PREDECESSOR_PID"
 // keptVariable tells it whether systemd holds the first of those.
 const keptVariable = "PORT_IS_KEPT"
 
+// pipeVariable equals predecessorVariable if the pipe's two ends follow the ports. An older release passes it on unchanged.
+const pipeVariable = "PIPE_FROM_PID"
+
 // firstPassedFile follows the standard streams.
 const firstPassedFile = 3
 
 // proxyPorts are a proxy's listeners, in the order in which each proxy opens them.
 type proxyPorts struct {
 	listeners []net.Listener
+	vacancy   *os.File    // the pipe's end for reading
+	presence  *os.File    // and for writing
 	kept      bool        // systemd holds the first
 	succeeded atomic.Bool // a successor is running
 	left      atomic.Bool // this proxy has been told to stop
@@ -46,6 +54,8 @@ func (p *proxyPorts) leave() proxy.Port {
 		for _, listener := range p.listeners[1:] {
 			_ = listener.Close()
 		}
+		_ = p.presence.Close()
+		go p.exitOnceVacant()
 		return proxy.TakenOver
 	case p.kept:
 		return proxy.Kept
@@ -78,12 +88,18 @@ func (p *proxyPorts) listen(network, address string) (listener net.Listener, err
 
 // takeOver stops any predecessor, and has each SIGUSR2 from now on start a successor.
 func (p *proxyPorts) takeOver(logger *slog.Logger) error {
+	if err := p.openPipe(); err != nil {
+		return err
+	}
 	asked := make(chan os.Signal, 1)
 	signal.Notify(asked, syscall.SIGUSR2)
 	go func() {
 		for range asked {
-			if !p.left.Load() {
-				p.noteEnd(p.runSuccessor(), logger)
+			if p.left.Load() {
+				return
+			}
+			if err := p.runSuccessor(); !p.left.Load() {
+				logger.Warn("the proxy that was to take this one's place has ended", "error", err)
 			}
 		}
 	}()
@@ -96,20 +112,26 @@ func (p *proxyPorts) takeOver(logger *slog.Logger) error {
 	return syscall.Kill(predecessor(), syscall.SIGTERM)
 }
 
-// noteEnd follows a successor's end. systemd isn't the parent of one whose predecessor still serves sockets,
-// so it learns of a crash only when that has gone too.
-func (p *proxyPorts) noteEnd(failure error, logger *slog.Logger) {
-	if !p.left.Load() {
-		logger.Warn("the proxy that was to take this one's place has ended", "error", failure)
-	} else if failure != nil {
-		os.Exit(1) // and so does any predecessor of its own
+func (p *proxyPorts) openPipe() (err error) {
+	if os.Getenv(pipeVariable) != strconv.Itoa(predecessor()) {
+		p.vacancy, p.presence, err = os.Pipe()
+		return err
 	}
+	next := uintptr(firstPassedFile + len(p.listeners))
+	p.vacancy, p.presence = os.NewFile(next, "vacancy"), os.NewFile(next+1, "presence")
+	return nil
+}
+
+func (p *proxyPorts) exitOnceVacant() {
+	_, _ = p.vacancy.Read(make([]byte, 1)) // nobody writes
+	os.Exit(1)
 }
 
 // runSuccessor runs the program as it is on the disk now.
 func (p *proxyPorts) runSuccessor() error {
 	cmd := exec.Command(os.Args[0], os.Args[1:]...)
-	cmd.Env = append(os.Environ(), fmt.Sprint(predecessorVariable, "=", os.Getpid()), fmt.Sprint(keptVariable, "=", p.kept))
+	cmd.Env = append(os.Environ(), fmt.Sprint(predecessorVariable, "=", os.Getpid()), fmt.Sprint(pipeVariable, "=", os.Getpid()),
+		fmt.Sprint(keptVariable, "=", p.kept))
 	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
 	for _, listener := range p.listeners {
 		file, err := fileOf(listener)
@@ -119,6 +141,7 @@ func (p *proxyPorts) runSuccessor() error {
 		defer file.Close()
 		cmd.ExtraFiles = append(cmd.ExtraFiles, file)
 	}
+	cmd.ExtraFiles = append(cmd.ExtraFiles, p.vacancy, p.presence)
 	p.succeeded.Store(true)
 	defer p.succeeded.Store(false)
 	return cmd.Run()

@@ -12,8 +12,8 @@ Severity: outage
 
 **Fix** After those 75 s it closes only the sockets that have no open stream. It serves the others until their clients close them. This holds for a reload from a proxy that has the fix, and [not for a stop](knex-keeps-broken-connection.md).
 
-The cost is that an old release can go on running beside the new one, for as long as such an application does. It is also the new proxy's parent meanwhile, so systemd wouldn't hear of that one's crash. The old proxy therefore exits at once if its successor fails.
-It can't tell a successor that was replaced in turn from one that somebody stopped by its process id, and stays after both. None of this was tried under a real systemd.
+The cost is that an old release can go on running beside the new one, for as long as such an application does. It is also the new proxy's parent meanwhile, so systemd wouldn't hear of that one's crash. The old proxy therefore [exits once its port has no proxy](stopping-one-old-proxy-ends-older-ones.md).
+None of this was tried under a real systemd.
 
 **Rejected** To pass the socket to the new proxy would need a format for its streams, texts and TLS state that every later release reads.
 
