@@ -75,10 +75,8 @@ var untested = map[string]string{
 	"curl-follows-redirect-to-another-path":             "it depends on the release of curl that the machine has",
 	"framework-repeats-migration-after-outage":          "it needs Eloquent, so TestEloquentStillRepeatsAMigrationWhoseRecordWasLost in clients/c/test shows it",
 	"idle-connections-close-at-the-limit":               "it needs a send in the instant of the close; the tests of internal/base/httpconn show the close",
-	"paused-standby-holds-writes-for-a-second":          "it needs a proxy in a standby's zone, and tells a second from a third of one, which busy cores blur",
 	"starved-fleet-refuses-after-losing-a-zone":         loadedFleet,
 	"empty-worker-idles-while-a-zones-survivors-refuse": loadedFleet,
 	"starved-worker-is-neither-relieved-nor-evicted":    loadedFleet,
-	"unproven-statement-passes-the-bound":               "it was seen once, and needs a kill in the instant of an answer",
 	"swamped-group-recovers-slowly":                     "it needs minutes of load on three cores, and on busy ones a case could fail in its set-up",
 }

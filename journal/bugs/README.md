@@ -14,12 +14,12 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [imports](#imports) | 9 | 20 | 0 | 1 | 8 | 1 | 0 |
 | [tenants](#tenants) | 19 | 29 | 16 | 1 | 10 | 7 | 1 |
 | [backups](#backups) | 67 | 39 | 10 | 26 | 14 | 10 | 1 |
-| [replication](#replication) | 17 | 3 | 1 | 21 | 3 | 7 | 3 |
+| [replication](#replication) | 17 | 3 | 1 | 21 | 3 | 7 | 2 |
 | [storage](#storage) | 30 | 7 | 11 | 47 | 7 | 12 | 4 |
-| [cluster](#cluster) | 6 | 4 | 0 | 36 | 1 | 5 | 5 |
+| [cluster](#cluster) | 6 | 4 | 0 | 36 | 1 | 6 | 4 |
 | [access](#access) | 7 | 6 | 53 | 7 | 11 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 45 | 15 | 8 | 2 |
-| [clients](#clients) | 57 | 66 | 3 | 39 | 41 | 16 | 27 |
+| [clients](#clients) | 57 | 66 | 3 | 40 | 41 | 16 | 27 |
 | [operations](#operations) | 8 | 29 | 6 | 16 | 3 | 17 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 12 | 0 |
 
@@ -780,7 +780,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [An answer could leave unproved on its caller's word](exit-trusts-that-others-proved-an-answer.md) |
 | minor | [On three disks, a late standby held reads too long, and cost tenants their mark after it was back](late-standby-holds-reads-too-long.md) |
 | minor | [Each move restarts the checkpoint timer, so a commit may never reach storage](moves-postpone-checkpoint.md) |
-| minor, **open** | [A paused standby holds up all of a tenant's writes for a second](paused-standby-holds-writes-for-a-second.md) |
+| minor | [A paused standby held up all of a tenant's writes for a second](paused-standby-holds-writes-for-a-second.md) |
 | minor | [With 24,000 open tenants, `redundant` takes over 30 s to return](redundancy-returns-late-with-many-tenants.md) |
 | minor | [A writer swapped a standby for itself, again and again](swap-chooses-the-same-standby.md) |
 | minor | [After a swap of standbys, the status could say "not redundant" though nothing had failed](swap-counts-as-repair.md) |
@@ -958,8 +958,9 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [The balancer gives a worker a tenant a round for many minutes, while an emptier one waits](balancer-trickles-to-a-full-worker.md) |
 | minor | [After a slow start, a worker gives up the first tenants that it opens](first-opening-has-no-time.md) |
 | minor | [Workers that are down while the coordinators move are forgotten](moved-coordinators-forget-workers.md) |
+| minor | [The wait for an answer's proof could outlast the request's time](proof-outlasts-the-hold.md) |
 | minor | [A slow worker keeps a tenant that an operator moved to it](slow-worker-keeps-moved-tenant.md) |
-| minor, **open** | [A transaction's statement is refused only after 11 s](unproven-statement-passes-the-bound.md) |
+| minor | [`paddock verify` blamed a healthy worker for a paused one's late answer](unproven-statement-passes-the-bound.md) |
 
 ## access
 
@@ -1297,6 +1298,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [After a failed SAVEPOINT script, a serverless connection refuses everything](serverless-savepoint-script-wedges-connection.md) |
 | outage | [A tenant fails for good once its former writer's address belongs to another cluster](stale-writer-address-fails-tenant-for-good.md) |
 | outage | [A stopping server keeps a write's answer behind a long query on the same WebSocket](stop-withholds-answer-behind-long-query.md) |
+| outage | [Stopping one old proxy ended the older ones](stopping-one-old-proxy-ends-older-ones.md) |
 | outage | [Many `Transact` calls on one tenant starved the client's own open transaction](transact-starves-itself.md) |
 | outage | [A proxy that wakes from a pause opens transactions for clients that have left](woken-proxy-opens-transactions.md) |
 | refusal | [A client whose clock was decades ahead gets 400 for good once that is set right](clock-set-right-sends-negative-stamps.md) |
