@@ -72,7 +72,7 @@ func (x *executor) bind() error {
 
 // connect attaches a connection that is reading nothing, or gets one.
 func (x *executor) connect(on sqlite.Binding) error {
-	schema, err := x.db.schemaOf(on, &x.probe, (*schemaMeter)(&x.meter))
+	schema, err := x.db.schemaOf(on, &x.probe, &x.meter)
 	if err == nil {
 		on.Gate, err = x.gate(schema)
 	}

@@ -45,7 +45,7 @@ type Config struct {
 	BusyMemory int64
 	// StatementMemory, if set, is the most that any tenant's limit memory_bytes counts for.
 	StatementMemory int64
-	// SchemaMemory is for the schemas that are kept between requests. 256 MiB if zero.
+	// SchemaMemory is for the schemas that are kept between requests, and half as much again for reading them. 256 MiB if zero.
 	SchemaMemory int64
 	// Overdrawn, if set, hears how much more than BusyMemory the connections are about to take, whenever that may have changed.
 	Overdrawn func(bytes int64)
@@ -153,6 +153,7 @@ type Engine struct {
 	pool    *sqlite.Pool
 	schemas *sqlite.SchemaCache
 	cpu     *admit.CPU
+	reading *admit.Pool // the memory of schemas while they are read, which so wait for no report
 	running *admit.Pool // the memory of statements
 	held    *admit.Pool // the memory of streams and cursors that wait for their clients
 	crew    *fair.Crew
@@ -189,10 +190,12 @@ func New(cfg Config) (*Engine, error) {
 	if cfg.Overdrawn == nil {
 		cfg.Overdrawn = func(int64) {}
 	}
+	schemaMemory := cmp.Or(cfg.SchemaMemory, 256<<20)
 	e := &Engine{
 		cfg:     cfg,
 		pool:    sqlite.NewPool(tempDir, cfg.Memory),
-		schemas: sqlite.NewSchemaCache(cmp.Or(cfg.SchemaMemory, 256<<20)),
+		schemas: sqlite.NewSchemaCache(schemaMemory),
+		reading: admit.NewPool("writer's memory for reading schemas", schemaMemory/2),
 		cpu:     admit.NewCPU(threads.Cores(), cfg.LongWork),
 		running: admit.NewPool("writer's memory for running statements", cfg.BusyMemory/2),
 		held:    admit.NewPool("writer's memory for open transactions and cursors", cfg.BusyMemory/2),

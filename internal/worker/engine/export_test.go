@@ -1,6 +1,10 @@
 package engine
 
-import "sync"
+import (
+	"sync"
+
+	"paddock/internal/worker/admit"
+)
 
 // SpillLocks returns what a slow disk keeps locked: for an answer's writing or erasure, and for one call of that.
 func (e *Engine) SpillLocks() (queue *sync.Mutex, access *sync.RWMutex) {
@@ -23,10 +27,15 @@ func (e *Engine) HeldAndIdle() (held, idle int64) { return e.held.Used(), e.pool
 func (d *Database) KeepsSchema() bool { return d.schema.Load() != nil }
 
 // FillRunning takes all the memory for running statements, until free is called.
-func (e *Engine) FillRunning() (free func()) {
-	share, overdraft := e.running.Claim("one"), e.running.Claim("another")
-	share.Force(e.running.Size())
-	_ = overdraft.Grow(e.running.Size()) // nobody else has it
+func (e *Engine) FillRunning() (free func()) { return fill(e.running) }
+
+// FillReading does likewise with that for reading schemas.
+func (e *Engine) FillReading() (free func()) { return fill(e.reading) }
+
+func fill(p *admit.Pool) (free func()) {
+	share, overdraft := p.Claim("one"), p.Claim("another")
+	share.Force(p.Size())
+	_ = overdraft.Grow(p.Size()) // nobody else has it
 	return func() {
 		share.Release()
 		overdraft.Release()
@@ -34,4 +43,4 @@ func (e *Engine) FillRunning() (free func()) {
 }
 
 // WaitingForMemory returns how many requests do.
-func (e *Engine) WaitingForMemory() int { return e.running.Waiting() }
+func (e *Engine) WaitingForMemory() int { return e.running.Waiting() + e.reading.Waiting() }

@@ -3,6 +3,8 @@ package engine
 import (
 	"context"
 	"time"
+
+	"paddock/internal/worker/admit"
 )
 
 // This file charges requests for their memory. A statement's needs show only as it
@@ -35,24 +37,23 @@ func (d *Database) reserve(ctx context.Context, req *Request, bytes int64) error
 	if req.memory.Release(); bytes == 0 {
 		return nil
 	}
-	return d.awaitMemory(ctx, req, bytes)
+	defer d.engine.makeRoom()
+	return d.awaitMemory(ctx, req, d.claim(req), bytes)
 }
 
-// awaitMemory grows the claim of a request whose SQL hasn't begun.
-func (d *Database) awaitMemory(ctx context.Context, req *Request, bytes int64) error {
-	patience, claim := memoryPatience, d.claim(req)
+// awaitMemory grows a claim of a request whose SQL hasn't begun.
+func (d *Database) awaitMemory(ctx context.Context, req *Request, claim *admit.Claim, bytes int64) error {
+	patience := memoryPatience
 	if !req.Deadline.IsZero() {
 		patience = time.Until(req.Deadline)
 	}
-	err := claim.Await(bytes, patience, func() error {
+	return claim.Await(bytes, patience, func() error {
 		if d.closed.Load() {
 			return ErrClosed
 		}
 		req.Log.Busy()
 		return ctx.Err()
 	})
-	d.engine.makeRoom()
-	return err
 }
 
 // claimAnswer claims the memory for an answer of so many bytes, before it has them.

@@ -93,7 +93,7 @@ func (x *executor) rehearse(requests []sqlcall.Request) {
 		Ctx: ctx, Owner: d.serial, Pages: &h.pages, Draft: &h.pages, Version: sqlite.Version{Database: d.serial, TXID: snapshot.TXID()},
 		Limits: &limits, TempBytes: &d.tempBytes, Session: &h.session, Watcher: h, Chance: &h.chance, Rights: x.req.Rights,
 	}
-	schema, err := d.schemaOf(on, &x.probe, memory)
+	schema, err := d.schemaOf(on, &x.probe, nil)
 	if err == nil {
 		h.conn, err = x.engine.pool.Get(on, schema)
 	}

@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"sync"
+	"time"
 
 	"paddock/internal/base/loop"
 	"paddock/internal/worker/admit"
@@ -16,17 +17,21 @@ const (
 	schemaCopies = 8
 )
 
-// A claimer makes sure of memory, as an [admit.Claim] does.
-type claimer interface{ Grow(bytes int64) error }
+// An awaiter waits until a claim has so many bytes, in the way that its request may.
+type awaiter interface {
+	await(claim *admit.Claim, bytes int64) error
+}
 
-// schemaOf returns the schema of on's pages, from memory if it hasn't changed.
-func (d *Database) schemaOf(on sqlite.Binding, room *sqlite.Probe, memory claimer) (*sqlite.Schema, error) {
+// schemaOf returns the schema of on's pages, from memory if it hasn't changed. With no awaiter, it fails if memory is short.
+func (d *Database) schemaOf(on sqlite.Binding, room *sqlite.Probe, w awaiter) (*sqlite.Schema, error) {
 	if known := d.schema.Load(); known != nil && on.Version != (sqlite.Version{}) {
 		if fits, err := known.Fits(on.Ctx, on.Pages, room); fits || err != nil {
 			return known, err
 		}
 	}
-	schema, err := sqlite.ReadSchema(on.Ctx, &schemaPages{Pages: on.Pages, memory: memory, left: freeSchema})
+	memory := d.engine.reading.Claim(d.name)
+	defer memory.Release()
+	schema, err := sqlite.ReadSchema(on.Ctx, &schemaPages{Pages: on.Pages, memory: memory, awaiter: w, left: freeSchema})
 	if err == nil && on.Version != (sqlite.Version{}) { // a draft may yet be dropped
 		d.engine.schemas.Store(&d.schema, schema)
 	}
@@ -38,7 +43,8 @@ func (d *Database) forgetSchema() { d.engine.schemas.Store(&d.schema, nil) }
 // schemaPages claim memory as a schema is read from them.
 type schemaPages struct {
 	sqlite.Pages
-	memory        claimer
+	memory        *admit.Claim
+	awaiter       awaiter
 	left, claimed int64 // bytes of pages
 }
 
@@ -46,26 +52,34 @@ func (p *schemaPages) ReadAt(ctx context.Context, page []byte, offset int64) (in
 	if p.left -= int64(len(page)); p.left < 0 {
 		loop.Block()
 		p.left, p.claimed = p.left+freeSchema, p.claimed+freeSchema
-		if err := p.memory.Grow(schemaCopies * p.claimed); err != nil {
+		err := p.memory.Grow(schemaCopies * p.claimed)
+		if err != nil && p.awaiter != nil {
+			err = p.awaiter.await(p.memory, schemaCopies*p.claimed)
+		}
+		if err != nil {
 			return 0, err
 		}
 	}
 	return p.Pages.ReadAt(ctx, page, offset)
 }
 
-// A schemaMeter claims from a request's memory, and waits for that as its statements do.
-type schemaMeter meter
-
-func (s *schemaMeter) Grow(bytes int64) error {
-	m := (*meter)(s)
-	return m.offTheClock(func() error { return m.claimMemory(bytes) })
+func (m *meter) await(claim *admit.Claim, bytes int64) error {
+	return m.offTheClock(func() error {
+		return m.delayed(func(patience time.Duration) error {
+			if !m.awaited() {
+				patience = memoryPatience
+			}
+			m.req.task.Pause()
+			return claim.Await(bytes, patience, m.waiting)
+		})
+	})
 }
 
-// An earlyClaim is a [schemaMeter] for a request whose SQL hasn't begun.
-type earlyClaim executor
+// An unbegun is a request whose SQL hasn't begun, so that its meter isn't running.
+type unbegun executor
 
-func (x *earlyClaim) Grow(bytes int64) error {
-	return x.db.awaitMemory(x.ctx, x.req, x.req.bodyMemory+bytes)
+func (x *unbegun) await(claim *admit.Claim, bytes int64) error {
+	return x.db.awaitMemory(x.ctx, x.req, claim, bytes)
 }
 
 // heldSchemas has one claim for each edition that a database's streams hold while they wait for their clients.

@@ -122,7 +122,7 @@ func TestALargeSchemaIsReadUnderAClaim(t *testing.T) {
 		tn := newTenant(t, e, longView(7, 900_000))
 		s := tn.stream()
 		s.want(first, "")
-		free := e.FillRunning()
+		free := e.FillReading()
 		must(t, tn.RereadSchema(t.Context())) // a standby does without
 		equal(t, tn.KeepsSchema(), false)
 		answered := make(chan struct{})
@@ -143,4 +143,12 @@ func TestALargeSchemaIsReadUnderAClaim(t *testing.T) {
 		<-answered
 		equal(t, tn.KeepsSchema(), true)
 	}
+}
+
+func TestReadingASchemaWaitsForNoStatement(t *testing.T) {
+	e := newEngineWith(t, engine.Config{BusyMemory: 2 << 20})
+	tn := newTenant(t, e, longView(7, 900_000)+counter)
+	defer e.FillRunning()()
+	must(t, tn.RereadSchema(t.Context()))
+	equal(t, tn.KeepsSchema(), true)
 }

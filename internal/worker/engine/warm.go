@@ -13,9 +13,7 @@ func (d *Database) RereadSchema(ctx context.Context) error {
 	snapshot := d.pages.Snapshot()
 	defer snapshot.Release()
 	d.forgetSchema()
-	memory := d.engine.running.Claim(d.name)
-	defer memory.Release()
-	_, err := d.schemaOf(sqlite.Binding{Ctx: ctx, Pages: snapshot, Version: sqlite.Version{Database: d.serial, TXID: snapshot.TXID()}}, nil, memory)
+	_, err := d.schemaOf(sqlite.Binding{Ctx: ctx, Pages: snapshot, Version: sqlite.Version{Database: d.serial, TXID: snapshot.TXID()}}, nil, nil)
 	if api.CodeOf(err) == api.Overloaded {
 		return nil
 	}
