@@ -18,7 +18,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [storage](#storage) | 30 | 7 | 11 | 47 | 7 | 12 | 4 |
 | [cluster](#cluster) | 6 | 4 | 0 | 36 | 1 | 6 | 4 |
 | [access](#access) | 7 | 6 | 53 | 7 | 11 | 7 | 1 |
-| [overload](#overload) | 0 | 0 | 0 | 45 | 15 | 8 | 2 |
+| [overload](#overload) | 0 | 0 | 0 | 45 | 16 | 8 | 2 |
 | [clients](#clients) | 57 | 66 | 3 | 40 | 41 | 16 | 27 |
 | [operations](#operations) | 8 | 29 | 6 | 16 | 3 | 17 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 12 | 0 |
@@ -1113,6 +1113,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [Cursors' large parts take the memory of other tenants' transactions](large-parts-take-transactions-memory.md) |
 | refusal | [One long read, or a cursor that is read slowly, gets its tenant's writes refused](long-read-refuses-writes.md) |
 | refusal | [A neighbour's arguments count against a tenant's `memory_bytes`, so its tiny statements fail](neighbour-uses-up-memory-limit.md) |
+| refusal | [Neighbours' reports held up a short query whose tenant had to read a large schema](neighbours-reports-refuse-large-schemas-short-queries.md) |
 | refusal | [Open tenants are refused as if they were cold](open-tenants-are-refused-as-cold.md) |
 | refusal | [A report that shared its cores is refused after a failover](report-loses-its-turns-at-failover.md) |
 | refusal | [Reading a large schema again rolled back open transactions](reread-of-schema-loses-open-transactions.md) |
