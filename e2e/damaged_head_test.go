@@ -42,7 +42,9 @@ func TestAFlippedBitInABucketDeletesNoTenant(t *testing.T) {
 		s.must(bucket.Put(t.Context(), "heads/"+name, damaged))
 		s.sqlAt(s.AdminToken, name, "SELECT x FROM t").refused(api.Unavailable)
 		s.terminal().Prints(name+" .*unreadable", "tenant list")
+		s.awaitStatus(true, "nothing of them expires: "+name)
 		s.must(bucket.Put(t.Context(), "heads/"+name, sound))
+		s.awaitStatus(true, "All is well")
 		s.sqlAt(s.AdminToken, name, "SELECT x FROM t").gives("7")
 	}
 	const deletedFlag, checkedFormat = 17, 4

@@ -56,7 +56,7 @@ type Load struct {
 	CertificateExpiring string `json:"certificate_expiring,omitempty" leveltest:"zero"` // when it soon will be
 
 	KeyTroubles map[string]string `json:"key_troubles,omitempty" leveltest:"zero"` // why some tenants' keys couldn't be had lately, by tenant
-	Damaged     map[string]string `json:"damaged,omitempty" leveltest:"zero"`      // why the janitor can't tell what some tenants must keep
+	Damaged     map[string]string `json:"damaged,omitempty" leveltest:"zero"`      // what is wrong with some heads, by their names in storage
 	Loans       api.Loans         `json:"loans,omitzero" leveltest:"zero"`
 
 	Directory lease.DirectoryID `json:"directory,omitempty"` // a worker's

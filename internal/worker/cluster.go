@@ -142,7 +142,7 @@ func (w *worker) load(clientTLS *tls.Config) cluster.Load {
 		Contended: tenants.Contended, Isolated: w.withoutStorage() != nil, WrongStorage: w.binding.Reason(),
 		Unchecked: !w.binding.Serves(), FailedMigrations: w.host.Failures(),
 		Directory: w.node.Directory(), Waiting: replicas.Waiting[:min(len(replicas.Waiting), maxWaitingNamed)],
-		Drawn: tenants.Drawn, KeyTroubles: w.ring.Troubles(), Damaged: w.damage.Tenants(), Loans: w.engine.Loans(),
+		Drawn: tenants.Drawn, KeyTroubles: w.ring.Troubles(), Damaged: w.damage.Found(), Loans: w.engine.Loans(),
 	}
 	served, now := httpconn.Served(clientTLS), w.clock.Now()
 	load.Certificate, load.CertificateExpiring = served.OutOfDate(now), served.Expiring(now)

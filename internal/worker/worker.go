@@ -34,6 +34,7 @@ import (
 	"paddock/internal/worker/borrower"
 	"paddock/internal/worker/chore"
 	"paddock/internal/worker/convert"
+	"paddock/internal/worker/damage"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/feed/commits"
 	"paddock/internal/worker/feed/notices"
@@ -93,7 +94,7 @@ type worker struct {
 	converter   convert.Converter
 	provisioner *provision.Provisioner
 	sealer      *history.Sealer
-	damage      history.Damage
+	damage      *damage.Watch
 	tagChanges  *prometheus.CounterVec
 	past        *past.Server
 	commits     *commits.History
@@ -182,7 +183,8 @@ func (w *worker) join(ctx context.Context) (err error) {
 	w.eras = w.newEras()
 	w.restorer = w.newRestorer(w.isolation.Storage())
 	w.outbox = outbox.New(w.budget.heap / heapPerOutboxByte)
-	w.storage = w.outbox.Watch(w.ledger.Watch(w.restorer))
+	w.damage = damage.NewWatch(w.restorer)
+	w.storage = w.outbox.Watch(w.ledger.Watch(w.damage))
 	w.clock = w.node.FollowTime()
 	w.cluster = hostCluster{w.records, w.node, w.records.RememberOrders(w.eras.checkRecord, w.binding.Amnesiac, w.clock.Now)}
 	w.tokens = w.followKeys()
@@ -279,10 +281,11 @@ func (w *worker) startTenants(ctx context.Context) (err error) {
 
 func (w *worker) startChores(context.Context) error {
 	janitor := &history.Janitor{
-		Storage: w.storage, Cache: w.pages, Sealer: w.sealer, Record: w.records.Current, Reread: w.cluster.Reread, Damage: &w.damage, EndTags: w.endTags,
+		Storage: w.storage, Cache: w.pages, Sealer: w.sealer, Record: w.records.Current, Reread: w.cluster.Reread, EndTags: w.endTags,
 		Active: w.elected(".janitor"), Crew: w.crew, Distant: w.stores == nil, Expire: w.expire, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	}
 	w.tasks.Go(func() { janitor.Run(w.ctx) })
+	w.tasks.Go(func() { w.damage.Run(w.ctx) })
 	w.tasks.Go(w.keepLists)
 	w.tasks.Go(w.addChecksums)
 	w.tasks.Go(func() { w.past.Run(w.ctx) })

@@ -12,6 +12,4 @@ An independent tester (a model) found it.
 
 **The fix.** For each deleted tenant that the latest snapshot couldn't read, a prune spares the last copy of each tag that hasn't ended, and names it. `restore-cluster` names those tenants.
 
-**What remains.** The status names the damaged record only once the janitor has visited it. Each run names it, and fails.
-
 **The test** is `TestAPruneSparesTheLastCopyOfATagWhoseDeletedTenantCantBeRead`.

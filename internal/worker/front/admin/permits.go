@@ -10,6 +10,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/cluster"
+	"paddock/internal/worker/keys"
 	"paddock/internal/worker/tenant/deleted"
 	"paddock/internal/worker/tenant/history"
 	"paddock/internal/worker/tenant/migrate"
@@ -61,7 +62,7 @@ func (s survey) unconfirmed() []api.Problem {
 	}}
 }
 
-// judgeKeeping names what storage has lost or damaged of the orders to keep and to erase.
+// judgeKeeping names what storage has lost of the orders to keep and to erase.
 func (s survey) judgeKeeping(f *findings) {
 	var lost []string
 	for _, tag := range s.record.LostTags {
@@ -86,12 +87,32 @@ func (s survey) judgeKeeping(f *findings) {
 			f.note(o.do, "Tenants whose %s were undone when storage went back: %s.", o.what, names(undone[o.kind]))
 		}
 	}
+}
+
+// judgeHeads names the damaged heads that any worker has met.
+func (s survey) judgeHeads(f *findings) {
 	damaged := map[string]string{}
 	for _, load := range s.loads {
 		maps.Copy(damaged, load.Damaged)
 	}
-	if tenants := slices.Sorted(maps.Keys(damaged)); len(tenants) > 0 {
-		f.note("Put back each one's head in storage from a sound copy, or bring the tenant back from a backup.",
-			"Nothing expires of these tenants, since their heads are damaged: %s (%s).", names(tenants), damaged[tenants[0]])
+	heads := slices.Sorted(maps.Keys(damaged))
+	if len(heads) == 0 {
+		return
 	}
+	why := damaged[heads[0]]
+	for i, name := range heads {
+		heads[i] = describeHead(name)
+	}
+	f.note("Put back each one's head in storage from a sound copy, or bring its tenant back from a backup.",
+		"These heads can't be read, so their tenants can't be used or backed up, and nothing of them expires: %s (%s).", names(heads), why)
+}
+
+func describeHead(name string) string {
+	if deleted.IsKey(name) {
+		return fmt.Sprintf("%s of the deleted %s", name, deleted.NameIn(name))
+	}
+	if tenant, _, isKey := keys.Split(name); isKey {
+		return fmt.Sprintf("%s with a key of %s", name, tenant)
+	}
+	return name
 }

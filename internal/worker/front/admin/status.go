@@ -155,6 +155,7 @@ func (s survey) judge() api.Status {
 	s.judgeStorage(&f)
 	s.losses.judge(&f)
 	s.damage.judge(&f)
+	s.judgeHeads(&f)
 	s.judgeWorkers(&f)
 	s.judgeCertificates(&f)
 	s.judgePeerCertificates(&f)

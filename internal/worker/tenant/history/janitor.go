@@ -43,7 +43,6 @@ type Janitor struct {
 	Record  func() *cluster.Record
 	// Reread, if set, is as in [tags.Authority]. Nothing expires without that.
 	Reread func(context.Context) error
-	Damage *Damage // if set, it hears of the heads that can't be read
 	// Active says whether this worker should find the work now. Several at once are safe,
 	// but get in each other's way.
 	Active func() bool
@@ -73,6 +72,23 @@ func (j *Janitor) reread(ctx context.Context) error {
 	return j.Reread(ctx)
 }
 
+var errNoTenant = errors.New("the head is no tenant's")
+
+// tenantIn returns the live or the deleted tenant of a head, or [errNoTenant].
+func tenantIn(name string, head lease.Head, record *cluster.Record) (tags.Tenant, error) {
+	if !head.Exists() || !deleted.IsKey(name) && !lease.ValidName(name) {
+		return tags.Tenant{}, errNoTenant
+	}
+	if !deleted.IsKey(name) {
+		return tags.Of(name, head, record)
+	}
+	kept, err := deleted.Read(name, head)
+	if err != nil {
+		return tags.Tenant{Name: kept.Name, Keeping: cluster.Keeping{Hold: record.LegalHolds[kept.Name], Damage: err}}, err
+	}
+	return OfDeleted(kept, record)
+}
+
 // permit is for the tenant of a head that the janitor has claimed.
 func (j *Janitor) permit(ctx context.Context, name string, head lease.Head) (tags.Permit, error) {
 	p, err := tags.Authority{Passed: j.passed, Reread: j.reread, Record: j.Record}.Permit(ctx, func(r *cluster.Record) (tags.Tenant, error) {
@@ -100,7 +116,6 @@ func (j *Janitor) tidy(ctx context.Context, name string) error {
 			return true, errNotDue
 		}
 		t, _ := tenantIn(name, state.Head, j.Record())
-		j.Damage.note(name, t.Keeping.Damage)
 		return false, t.Keeping.Damage
 	}, func(_ lease.Number, head lease.Head) (lease.Head, error) {
 		if !j.due(head) {

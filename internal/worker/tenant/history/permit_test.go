@@ -12,6 +12,7 @@ import (
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
+	"paddock/internal/worker/damage"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagestest"
 	"paddock/internal/worker/tenant/deleted"
@@ -36,7 +37,7 @@ func (s *tagged) edit(name string, change func(*lease.Head)) {
 }
 
 func TestNothingOfADeletedTenantIsErasedWhileItsRecordIsDamaged(t *testing.T) {
-	for name, damage := range map[string]func(*lease.Head){
+	for name, spoil := range map[string]func(*lease.Head){
 		"manifest": func(h *lease.Head) { h.Manifest = h.Manifest[:len(h.Manifest)/2] },
 		"record":   func(h *lease.Head) { h.Settings = h.Settings[:1] },
 		"settings": func(h *lease.Head) { h.Settings = append(h.Settings[:len(h.Settings)-1:len(h.Settings)-1], 1, 0xff) },
@@ -51,16 +52,16 @@ func TestNothingOfADeletedTenantIsErasedWhileItsRecordIsDamaged(t *testing.T) {
 				kept, err := deleted.Named(t.Context(), s.storage, "books")
 				must(t, err)
 				var sound lease.Content
-				s.edit(kept[0].Key(), func(h *lease.Head) { sound = h.Content; damage(h) })
+				s.edit(kept[0].Key(), func(h *lease.Head) { sound = h.Content; spoil(h) })
 
-				j := s.janitorOn(s.storage)
-				j.Damage = new(history.Damage)
+				watch := damage.NewWatch(s.storage)
+				j := s.janitorOn(watch)
 				for range 3 {
 					time.Sleep(time.Hour)
 					j.Round(t.Context())
 				}
 				must(t, j.Cache.Close())
-				if named := j.Damage.Tenants(); named["the deleted books"] == "" {
+				if named := watch.Found(); named[kept[0].Key()] == "" {
 					t.Errorf("the janitor reports %v", named)
 				}
 				s.edit(kept[0].Key(), func(h *lease.Head) { h.Content = sound })

@@ -196,7 +196,6 @@ func (j *Janitor) visit(ctx context.Context, piece []byte) (tidied []byte, _ err
 		j.visited.Inc()
 		tidied = []byte{1}
 	case !errors.Is(err, errNotDue) && !errors.Is(err, storage.ErrStale):
-		j.noteIfUnreadable(ctx, due.Name, err)
 		return nil, err
 	}
 	return tidied, j.Storage.Dismiss(ctx, due)
