@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -106,6 +107,28 @@ func TestAFullStoreSaysSo(t *testing.T) {
 	}
 	await("no longer so: its disk is full", log)
 	s.sql(s.create("other", ""), "SELECT 1").gives("1")
+}
+
+func TestACallThatTimesOutOnFullStoresSaysSo(t *testing.T) {
+	devtest.Long(t)
+	s := startDiskSite(t)
+	s.seven("deleted", "forked", "tagged")
+	for _, store := range s.Role("store") {
+		s.set(store.Name, fault.Plan{DiskFull: true})
+	}
+	s.awaitStatus(false, "its disk is full")
+	var calls sync.WaitGroup
+	for route, body := range map[string]string{
+		"DELETE /v1/tenants/books": "", "DELETE /v1/tenants/deleted": "", "POST /v1/tenants/forked/fork": `{"name": "copy"}`,
+		"PUT /v1/tenants/tagged/tags/closed": "{}", "PUT /v1/groups/default/tags/all": "{}",
+	} {
+		calls.Go(func() {
+			if said := string(s.admin(route, body).body); !strings.Contains(said, "disks are full: store-") {
+				t.Errorf("%s gave %s", route, said)
+			}
+		})
+	}
+	calls.Wait()
 }
 
 func TestAStartOnAFullDiskDropsTheCache(t *testing.T) {

@@ -117,13 +117,16 @@ func (n *node) report(to string) report {
 	return r
 }
 
+// DiskFull is the [NodeStatus.Detail] of a store that has no room for files.
+const DiskFull = "its disk is full"
+
 // trouble says why the store doesn't count as a whole copy of its group's data, if it doesn't.
 func (n *node) trouble() (what, remedy string) {
 	if n.disk.Stalled() {
 		return "its disk doesn't finish fsyncs in time", "Look at its disk. If that has failed, replace the store."
 	}
 	if room, _ := n.disk.Room(); !room {
-		return "its disk is full", "Free space, purge tenants, or add a group of stores."
+		return DiskFull, "Free space, purge tenants, or add a group of stores."
 	}
 	doubt := n.mover.age.Doubt()
 	if errors.Is(doubt, olddisk.ErrOldCopy) {

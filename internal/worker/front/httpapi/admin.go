@@ -202,6 +202,7 @@ func (s *Server) guard(scope api.Scope, h handler) handler {
 		}
 		if err == nil {
 			err = s.whileInForce(claims.Source, h, w, r)
+			err = s.Fleet.Explain(r.Context(), err, time.Since(start))
 		}
 		if err != nil {
 			s.refuse(w.x, err)
