@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"paddock/api"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/parallel"
 	"paddock/internal/base/statefile"
@@ -25,10 +26,12 @@ func (r *Record) orders() *Record {
 	for group, e := range r.Encryption {
 		o.Encryption = with(o.Encryption, group, Encryption{KMS: e.KMS, Since: e.Since, Round: e.Round})
 	}
+	o.InheritKeyBackups(r)
+	slices.SortFunc(o.KeyBackups, func(a, b api.KeyBackup) int { return cmp.Compare(a.Where, b.Where) })
 	return o
 }
 
-// Uphold gives the record the legal holds, longer retentions, later ends of tags and orders to encrypt of one that may be later.
+// Uphold gives the record the legal holds, longer retentions, later ends of tags, orders to encrypt and places of keys of one that may be later.
 // It notes the groups' tags and the tenants' orders that the record lacks, and says whether it lacked anything.
 // It changes nothing that the record shares with another. now is not before this moment.
 func (r *Record) Uphold(later *Record, now time.Time) bool {
@@ -49,6 +52,11 @@ func (r *Record) Uphold(later *Record, now time.Time) bool {
 			e.Since = cmp.Or(e.Since, order.Since)
 			r.Encryption = with(r.Encryption, group, e.Under(order.KMS, order.Round))
 			r.KeyChanges.Note(storage.RecordName)
+		}
+	}
+	for _, b := range later.KeyBackups { // as one that has followed no change yet
+		if !slices.ContainsFunc(r.KeyBackups, func(own api.KeyBackup) bool { return own.Where == b.Where }) {
+			r.KeyBackups = append(slices.Clip(r.KeyBackups), api.KeyBackup{Where: b.Where})
 		}
 	}
 	for _, kind := range slices.Sorted(maps.Keys(later.TenantOrders)) {

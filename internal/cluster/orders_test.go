@@ -21,6 +21,7 @@ func TestUpholdingAddsWhatKeepsAndTakesNothingAway(t *testing.T) {
 	later.Tags = map[string][]GroupTag{"": {tag(1, "kept", 10), tag(2, "lost", 1), tag(3, "ended", 1)}}
 	later.Encryption = map[string]Encryption{"rotated": {KMS: "b", Round: 2}, "new": {KMS: "c", Round: 1}}
 	later.PlaceHold(api.LegalHold{Tenant: "held"})
+	early.KeyBackups, later.KeyBackups = []api.KeyBackup{{Where: "known", Changes: 1}}, []api.KeyBackup{{Where: "new", Changes: 2}, {Where: "known", Changes: 2}}
 
 	shared, r := encode(early), new(*early)
 	if !r.Uphold(later, now) || r.Uphold(later, now) || !bytes.Equal(shared, encode(early)) {
@@ -30,6 +31,9 @@ func TestUpholdingAddsWhatKeepsAndTakesNothingAway(t *testing.T) {
 		if got := r.RetentionOf(group); got != want*time.Hour {
 			t.Errorf("%q keeps %v", group, got)
 		}
+	}
+	if !slices.EqualFunc(r.KeyBackups, []api.KeyBackup{{Where: "known", Changes: 1}, {Where: "new"}}, api.KeyBackup.Equal) {
+		t.Errorf("its places of keys are %+v", r.KeyBackups)
 	}
 	if len(r.LegalHolds) != 2 || !slices.Equal(r.LostTags, []LostTag{{Name: "lost"}}) || len(r.Tags[""]) != 1 || !r.Tags[""][0].Until.Equal(now.AddDate(10, 0, 0)) ||
 		r.Encryption["rotated"].KMS != "b" || r.Encryption["new"].KMS != "c" || !r.Encrypts() {
