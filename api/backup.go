@@ -25,7 +25,7 @@ type Stored struct {
 
 // A Fate says what has become of the tenants that have had a name, and so what a backup may give up of them.
 type Fate struct {
-	// Tenants has the id of each that storage has any trace of.
+	// Tenants has the id of each that storage can account for. One whose record it has lost isn't among them.
 	Tenants map[string]string `json:"tenants"`
 	// MayHaveLost says that some of those may have gone back. Otherwise all that they lack was removed by right.
 	MayHaveLost bool `json:"may_have_lost,omitempty"`
@@ -36,15 +36,23 @@ type Fate struct {
 // The values of [Fate.Tenants].
 const (
 	FateAlive   = "alive"
-	FateDeleted = "deleted"
+	FateDeleted = "deleted" // and can still be brought back
+	FateEnded   = "ended"   // purged, or deleted for longer than the retention
 	FateRevived = "revived" // deleted, and then brought back as a new tenant
 )
 
-// Waivers has the last times at which the operator gave up tags of a name. Each covers those that were made before it.
+// Waivers says which tags of a name the operator has given up. Each time covers those that were made before it.
 type Waivers struct {
-	Tags    map[string]time.Time `json:"tags,omitempty"`   // by their names
-	Endless time.Time            `json:"endless,omitzero"` // those with no end, by a purge
-	All     time.Time            `json:"all,omitzero"`     // every tag, and the keys
+	Removed []RemovedTag         `json:"removed,omitempty"` // one by one, the latest last
+	Tags    map[string]time.Time `json:"tags,omitempty"`    // by their names, which a purge of the tenant gave
+	Endless time.Time            `json:"endless,omitzero"`  // those with no end, by a purge
+	All     time.Time            `json:"all,omitzero"`      // every tag, and the keys
+}
+
+// A RemovedTag is a tenant's own that the operator has deleted. Only a purge covers a copy of it that is still to be kept.
+type RemovedTag struct {
+	ID     uint64 `json:"id,string"`
+	Purged bool   `json:"purged,omitempty"`
 }
 
 // A StoredFile is one of the immutable files beneath a name.

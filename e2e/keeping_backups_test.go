@@ -14,6 +14,7 @@ import (
 	"paddock/api"
 	"paddock/internal/deploy/devcluster"
 	"paddock/internal/deploy/devcluster/devtest"
+	"paddock/internal/storage"
 	"paddock/internal/storage/s3"
 	"paddock/internal/storage/s3/s3test"
 )
@@ -188,6 +189,155 @@ func TestAPruneSparesTheTagsOfACopyThatWasReplacedAfterItsHeadVanished(t *testin
 	s.cli.Prints("Created", "backup restore", place, "acme")
 	s.pruneAll(place)
 	s.placeGives(place, map[string]string{"acme@closed": "7"})
+}
+
+func TestTheBackupKeepsADeletedTenantWhoseRecordHasVanished(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s, bucket := startBucketSite(t)
+	place := t.TempDir()
+	s.seven("gone")
+	s.cli.Prints("", "tag create closed --keep 10y --tenant gone")
+	s.cli.Prints("", "tenant delete gone")
+	s.pruneAll(place)
+	bucketStorage, err := s3.Open(t.Context(), bucket.Location())
+	s.must(err)
+	var record string
+	s.soon("the janitor has swept the tombstone and dated the record", func() bool {
+		page, err := bucketStorage.List(t.Context(), storage.Query{Prefix: storage.DeletedPrefix + "gone.", Limit: 1})
+		s.must(err)
+		state, err := bucketStorage.Read(t.Context(), "gone")
+		s.must(err)
+		record = page.Entries[0].Name
+		return len(state.Head.Manifest) == 0 && page.Entries[0].Head.SweepAt != 1
+	})
+	s.must(bucket.Delete(t.Context(), "heads/"+record))
+	s.pruneAll(place)
+	s.placeGives(place, map[string]string{"gone@closed": "7"})
+	s.create("gone", "")
+	s.pruneAll(place)
+	s.placeGives(place, map[string]string{"gone@closed": "7"})
+}
+
+func TestNoPlainDeletionGivesUpATagThatStorageHasLost(t *testing.T) {
+	const again, remove = "tag create closed --tenant acme", "tag delete closed --tenant acme"
+	for made, commands := range map[string][]string{
+		again + " --keep 10y": {again, remove, again, remove + " --purge"},
+		again:                 {"tenant delete acme"},
+	} {
+		t.Run(commands[len(commands)-1], func(t *testing.T) {
+			s, place := startFileSite(t), t.TempDir()
+			s.seven("acme")
+			goBack := s.copyStorage()
+			s.cli.Prints("", made)
+			s.backUp(place)
+			goBack()
+			s.confirmMigrations()
+			s.backUp(place)
+			for _, command := range commands {
+				s.cli.Prints("", command)
+			}
+			s.pruneAll(place)
+			s.placeGives(place, map[string]string{"acme@closed": "7"})
+			s.cli.Prints("", "tenant delete --purge --tags closed acme")
+			s.pruneAll(place)
+			s.placeGives(place, map[string]string{"acme@closed": ""})
+		})
+	}
+}
+
+func TestAReusedNameKeepsNoEndedTagInTheBackup(t *testing.T) {
+	s, place := startFileSite(t), t.TempDir()
+	s.seven("acme")
+	s.cli.Prints("", "tag create audit --tenant acme")
+	s.backUp(place)
+	s.cli.Prints("", "tenant delete acme")
+	s.cli.Prints("", "retention 1s --yes")
+	s.soon("the tag has ended", func() bool { return s.admin("GET /v1/tenants/acme/tags/audit", "").status != http.StatusOK })
+	s.create("acme", "")
+	s.soon("no prune spares the tag", func() bool { s.pruneAll(place); return s.rowsIn(place, "acme@audit") == "" })
+}
+
+func TestAGroupsTagThatOnlyAContinuousBackupHasOutlastsAnOldCopyOfStorage(t *testing.T) {
+	devtest.Long(t)
+	for _, then := range []string{"it goes on", "it starts again", "a single run follows"} {
+		t.Run(then, func(t *testing.T) {
+			s, place := startFileSite(t), t.TempDir()
+			s.seven("acme")
+			goBack := s.copyStorage()
+			follow := func() (stop func()) {
+				first, second := s.followInto(place, s.AdminToken, "1/2"), s.followInto(place, s.AdminToken, "2/2")
+				s.awaitCopied()
+				return func() { first.Kill(); second.Kill() }
+			}
+			stop := follow()
+			s.backUp(place)
+			s.cli.Prints("", "tag create closed --group default")
+			if s.awaitCopied(); then != "it goes on" {
+				stop()
+			}
+			goBack()
+			if s.confirmMigrations(); then == "it starts again" {
+				follow()
+			}
+			s.pruneAll(place)
+			s.placeGives(place, map[string]string{"acme@closed": "7"})
+		})
+	}
+}
+
+func TestATenantKeepsItsTagsThoughAnOldCopyHasLostItsUndelete(t *testing.T) {
+	s, place := startFileSite(t), t.TempDir()
+	for _, name := range []string{"acme", "gone"} {
+		s.seven(name)
+		s.cli.Prints("", "tag create audit --tenant", name)
+		s.cli.Prints("", "tenant delete", name)
+	}
+	goBack := s.copyStorage()
+	s.cli.Prints("Created", "tenant undelete acme")
+	first := s.backUp(place)
+	goBack()
+	s.cli.Prints("Created", "backup restore", place, "acme", "--snapshot", first)
+	s.confirmMigrations()
+	s.cli.Prints("", "retention 1s --yes")
+	s.soon("the other's tag has ended", func() bool { return s.admin("GET /v1/tenants/gone/tags/audit", "").status != http.StatusOK })
+	s.awaitOnlyTags("acme", "audit")
+}
+
+func TestADamagedHeadStopsNoPurgePruneOrListingThatCanDoWithoutIt(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s, bucket := startBucketSite(t)
+	place := t.TempDir()
+	spoil := func(prefix string) {
+		s.must(bucket.List(t.Context(), "heads", func(key string, _ s3.Tier) error {
+			if !strings.HasPrefix(key, "heads/"+prefix) {
+				return nil
+			}
+			data, err := bucket.Get(t.Context(), key)
+			s.must(err)
+			data[len(data)/2] ^= 1
+			return bucket.Put(t.Context(), key, data)
+		}))
+	}
+	s.seven("acme", "gone", "sound")
+	for _, command := range []string{"tag create first", "tag create second", "tag delete first"} {
+		s.cli.Prints("", command, "--tenant", "acme")
+	}
+	s.backUp(place)
+	spoil(".waivers.acme")
+	s.cli.Prints("", "tenant delete --purge acme")
+	s.awaitStatus(true, "expires: .waivers.acme")
+	s.pruneAll(place)
+	s.placeGives(place, map[string]string{"acme": ""})
+
+	s.cli.Prints("", "tenant delete gone")
+	s.cli.Prints("", "tenant delete sound")
+	s.soon("both have records", func() bool { return len(s.deletedNames()) == 2 })
+	s.soon("the other is listed alone", func() bool {
+		spoil(".deleted.gone.") // again, if the janitor has just written it
+		return slices.Equal(s.deletedNames(), []string{"sound"})
+	})
 }
 
 func startBucketSite(t *testing.T) (vaultSite, s3.Bucket) {

@@ -13,7 +13,7 @@ Damage and an unconfirmed record are fields of `Keeping`, beside the hold, and `
 **One function for what must not go back.** `Record.Uphold` gives a record the orders of a later one. Workers call it with what their disks remember, and a restore with the place's latest record.
 
 **In the backup, absence proves nothing after a loss.** The last copy of a tag or of a key goes only if the cluster's `Fate` for that name allows it: storage still has a trace of that tenant and the name has had no loss, or there is a *waiver*.
-Every purge, shred and deletion of a tag leaves one, in a head of that name's own. A state of the place is judged by the groups' tags and the era that it knew, and not by those of today's record.
+A trace is the tenant's head or its record, even an ended one, but not the tombstone of a tenant that was kept. Every purge, shred and deletion of a tag leaves a waiver, in a head of that name's own. That of a tag's deletion goes by the tag's id. A state of the place is judged by the groups' tags and the era that it knew, and not by those of today's record.
 
 **What lives in a tenant's head is noted in the record.** Shreds, own master keys and own tags' later ends would go back unnoticed. So the record has the last 256 of each, which workers remember as they do holds. Past that, the status says that there were more.
 

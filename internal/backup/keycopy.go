@@ -123,7 +123,8 @@ func (c keyCopier) placeIfNeeded(ctx context.Context) (keyPlace, error) {
 		for _, stored := range page.Names {
 			r, err := parseKey(stored)
 			if after = stored.Name; err != nil || r.Live() {
-				return keyPlace{}, fmt.Errorf("the backup can't give %s: %w", keys.Record{Name: stored.Name}.TenantName(), errNoKeyPlace)
+				return keyPlace{}, fmt.Errorf("the cluster has a key of %s, which stays even after a purge until you run `paddock tenant shred`, and so the backup can't give that tenant: %w",
+					keys.Record{Name: stored.Name}.TenantName(), errNoKeyPlace)
 			}
 		}
 	}

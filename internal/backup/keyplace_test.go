@@ -149,7 +149,7 @@ func TestNoRunSucceedsWithoutAPlaceForTheClustersKeys(t *testing.T) {
 	r.mustRun()
 	key = keys.Record{Name: keys.NameOf("acme", crypt.KeyID{2}), Wrapped: []byte("wrapped")}
 	r.must(r.storage.Publish(t.Context(), key.Name, key.Head()))
-	if _, err := r.run(); !errors.Is(err, errNoKeyPlace) {
+	if _, err := r.run(); !errors.Is(err, errNoKeyPlace) || !strings.Contains(err.Error(), "tenant shred") {
 		t.Errorf("the run gave %v", err)
 	}
 }

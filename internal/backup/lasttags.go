@@ -109,9 +109,13 @@ func (c *Cluster) unwaived(ctx context.Context, was entry, lacked []tags.Tag) ([
 	fate, err := c.fate(ctx, deleted.NameIn(was.Name))
 	its := fate.Tenants[was.head.Tenant.String()]
 	return slices.DeleteFunc(lacked, func(tag tags.Tag) bool {
-		return its != "" && !fate.MayHaveLost || tag.Created.Before(fate.Waivers.Tags[tag.Name]) || tag.Created.Before(fate.Waivers.All) ||
-			tag.Until.IsZero() && (tag.Created.Before(fate.Waivers.Endless) || its == api.FateDeleted && !tag.Group)
+		return its != "" && !fate.MayHaveLost || its == api.FateEnded && endless(tag) && !tag.Group || waived(fate.Waivers, tag)
 	}), err
+}
+
+func waived(w api.Waivers, tag tags.Tag) bool {
+	removed := func(r api.RemovedTag) bool { return r.ID == uint64(tag.ID) && (r.Purged || endless(tag)) }
+	return slices.ContainsFunc(w.Removed, removed) || tag.Created.Before(w.Tags[tag.Name]) || tag.Created.Before(w.All) || endless(tag) && tag.Created.Before(w.Endless)
 }
 
 // copiesOf returns the live and the deleted tenants of a name that the snapshot has, the earliest first.

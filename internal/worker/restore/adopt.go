@@ -86,7 +86,7 @@ func (f Found) tombstone() lease.Head {
 	head := lease.Head{Deleted: true, Content: lease.Content{SweepAt: 1}}
 	if len(f.Kept) > 0 {
 		last := f.Kept[len(f.Kept)-1].Head
-		head.Tenant, head.Born = last.Tenant, last.Born
+		head.Tenant, head.Born, head.Size = last.Tenant, last.Born, max(last.Size, 1) // it is no purge's
 	}
 	return head
 }

@@ -161,7 +161,9 @@ func (t *Tenants) DeleteTag(ctx context.Context, tenant, name string, purge bool
 	if purge {
 		order.Do = history.Purge
 	}
-	if err := t.waive(ctx, tenant, []string{found.Tag.Name}, nil); err != nil {
+	if err := t.waive(ctx, tenant, nil, func(w *api.Waivers, _ time.Time) {
+		w.Removed = append(w.Removed, api.RemovedTag{ID: uint64(found.Tag.ID), Purged: purge})
+	}); err != nil {
 		return err
 	}
 	_, err = t.orderTag(ctx, tenant, found, order)

@@ -28,12 +28,12 @@ const replayTime = time.Minute
 
 // Deleted returns a page of the tenants that can be brought back. One shows within seconds of its deletion.
 func (t *Tenants) Deleted(ctx context.Context, after string) (api.DeletedList, error) {
-	page, err := t.existing(ctx, storage.Query{Prefix: deleted.Prefix, After: after, Limit: maxPage}, func(lease.Head) bool { return true })
+	page, err := t.existing(ctx, storage.Query{Prefix: deleted.Prefix, After: after, Limit: maxPage, KeepUnreadable: true}, func(lease.Head) bool { return true })
 	list := api.DeletedList{Tenants: []api.DeletedTenant{}, Next: page.Next}
 	for _, e := range page.Entries {
-		k, err := deleted.Read(e.Name, e.Head)
-		if err != nil {
-			return list, err
+		k, damage := deleted.Read(e.Name, e.Head)
+		if e.Unreadable || damage != nil { // the status names it
+			continue
 		}
 		if t.expired(k) && !hasTags(k) {
 			continue
@@ -149,6 +149,16 @@ func (t *Tenants) reviveByID(ctx context.Context, name, id string) error {
 	kept, err := read(ctx, func(ctx context.Context) ([]deleted.Tenant, error) { return deleted.Named(ctx, t.Storage, name) })
 	if i := slices.IndexFunc(kept, func(k deleted.Tenant) bool { return k.Head.Tenant.String() == id }); i >= 0 {
 		return deleted.Revive(ctx, t.Storage, kept[i])
+	}
+	if err != nil || len(kept) == 0 || !t.Record().MayHaveLost(name) {
+		return err
+	}
+	fate, err := t.Fate(ctx, name)
+	if err != nil || fate.Tenants[id] != "" {
+		return err
+	}
+	for _, k := range kept { // storage has lost that tenant, and with it which of these it was undeleted from
+		err = cmp.Or(err, deleted.Revive(ctx, t.Storage, k))
 	}
 	return err
 }

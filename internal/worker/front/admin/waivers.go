@@ -51,48 +51,76 @@ func (t *Tenants) waive(ctx context.Context, name string, named []string, give f
 		for _, tag := range byAge[:max(len(byAge)-maxWaived, 0)] {
 			delete(w.Tags, tag)
 		}
-		if give != nil {
-			give(&w, now)
-		}
+		give(&w, now)
+		w.Removed = w.Removed[max(len(w.Removed)-maxWaived, 0):]
 		head.Settings, err = json.Marshal(w)
 		return head, err
 	})
-	if err != nil {
+	if err != nil && !t.unreadable(ctx, storage.WaiversPrefix+name) { // without its waivers, a backup only keeps more
 		return noStorage(err)
 	}
 	return nil
 }
 
-// Fate tells a backup what has become of the tenants that have had a name.
+// unreadable follows a call about a head that has failed, and tells that head's own damage from an outage.
+func (t *Tenants) unreadable(ctx context.Context, name string) bool {
+	page, err := t.Storage.List(ctx, storage.Query{Names: []string{name}, Limit: 1, KeepUnreadable: true})
+	return err == nil && len(page.Entries) > 0 && page.Entries[0].Unreadable
+}
+
+// readIfSound returns no head in place of one that is unreadable.
+func (t *Tenants) readIfSound(ctx context.Context, name string) (lease.Head, error) {
+	state, err := t.Storage.Read(ctx, name)
+	if err != nil && t.unreadable(ctx, name) {
+		return lease.Head{}, nil
+	}
+	return state.Head, err
+}
+
+// Fate tells a backup what has become of the tenants that have had a name. A head that is unreadable accounts for none, so the backup keeps those.
 func (t *Tenants) Fate(ctx context.Context, name string) (api.Fate, error) {
 	if err := cmp.Or(CheckName(name), t.verify(ctx)); err != nil {
 		return api.Fate{}, err
 	}
 	return read(ctx, func(ctx context.Context) (fate api.Fate, _ error) {
 		fate.Tenants, fate.MayHaveLost = map[string]string{}, t.Record().MayHaveLost(name)
-		state, err := t.Storage.Read(ctx, name) // first, since the record is made before the tombstone goes
+		head, err := t.readIfSound(ctx, name) // first, since the record is made before the tombstone goes
 		if err != nil {
 			return fate, err
 		}
-		if id := state.Head.Tenant; id != (lease.TenantID{}) {
-			fate.Tenants[id.String()] = api.FateDeleted
+		switch id := head.Tenant.String(); { // any other tombstone would hide that the record is lost
+		case deleted.Pending(head):
+			fate.Tenants[id] = api.FateDeleted
+		case deleted.Purged(head):
+			fate.Tenants[id] = api.FateEnded
 		}
-		for e, err := range storage.Scan(ctx, t.Storage, deleted.Prefix+name+".") {
+		for page, err := range storage.Pages(ctx, t.Storage, storage.Query{Prefix: deleted.Prefix + name + ".", Limit: maxPage, KeepUnreadable: true}) {
 			if err != nil {
 				return fate, err
 			}
-			if k, err := deleted.Read(e.Name, e.Head); err != nil || k.Revived {
-				fate.Tenants[e.Head.Tenant.String()] = api.FateRevived
-			} else {
-				fate.Tenants[e.Head.Tenant.String()] = api.FateDeleted
+			for _, e := range page.Entries {
+				if id, its := e.Head.Tenant, fateIn(e); id != (lease.TenantID{}) && (its == api.FateRevived || cmp.Or(fate.Tenants[id.String()], api.FateEnded) == api.FateEnded) {
+					fate.Tenants[id.String()] = its
+				}
 			}
 		}
-		if state.Head.Exists() {
-			fate.Tenants[state.Head.Tenant.String()] = api.FateAlive
+		if head.Exists() {
+			fate.Tenants[head.Tenant.String()] = api.FateAlive
 		}
-		if state, err = t.Storage.Read(ctx, storage.WaiversPrefix+name); err == nil && t.Record().LegalHolds[name] == nil {
-			fate.Waivers, _ = readWaivers(state.Head) // as in waive
+		if head, err = t.readIfSound(ctx, storage.WaiversPrefix+name); err == nil && t.Record().LegalHolds[name] == nil {
+			fate.Waivers, _ = readWaivers(head) // as in waive
 		}
 		return fate, err
 	})
+}
+
+// fateIn goes by a deleted tenant's record, which may have ended. In doubt it keeps the most.
+func fateIn(record storage.Entry) string {
+	switch k, err := deleted.Read(record.Name, record.Head); {
+	case err != nil || k.Revived:
+		return api.FateRevived
+	case k.OnlyTags || !record.Head.Exists():
+		return api.FateEnded
+	}
+	return api.FateDeleted
 }
