@@ -12,10 +12,10 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [transactions](#transactions) | 20 | 33 | 0 | 9 | 25 | 1 | 1 |
 | [migrations](#migrations) | 92 | 24 | 0 | 22 | 12 | 8 | 6 |
 | [imports](#imports) | 9 | 20 | 0 | 1 | 8 | 1 | 0 |
-| [tenants](#tenants) | 19 | 29 | 16 | 1 | 10 | 7 | 1 |
-| [backups](#backups) | 67 | 39 | 10 | 26 | 14 | 10 | 1 |
+| [tenants](#tenants) | 20 | 30 | 17 | 1 | 10 | 8 | 3 |
+| [backups](#backups) | 72 | 39 | 12 | 26 | 15 | 11 | 2 |
 | [replication](#replication) | 17 | 3 | 1 | 21 | 3 | 7 | 2 |
-| [storage](#storage) | 30 | 7 | 11 | 47 | 7 | 12 | 4 |
+| [storage](#storage) | 32 | 7 | 11 | 47 | 8 | 13 | 7 |
 | [cluster](#cluster) | 6 | 4 | 0 | 36 | 1 | 6 | 4 |
 | [access](#access) | 7 | 6 | 53 | 7 | 11 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 45 | 16 | 8 | 2 |
@@ -485,6 +485,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A worker that returns from a partition erases deleted tenants by a retention that was raised meanwhile](janitor-goes-by-old-retention.md) |
 | loss | [A view or a temporary trigger could swallow the keys of fixes](moved-keys-vanish.md) |
 | loss | [An abandoned administrative call ran late if it came on a new connection](new-connection-skips-proof.md) |
+| loss | [An old copy of storage forgets an undelete, and the tenant's tags then expire](old-copy-forgets-undelete.md) |
 | loss | [An old copy of storage silently lifts a legal hold, and the held tenant is erased](old-copy-of-storage-lifts-legal-hold.md) |
 | loss | [An open tenant would have gone on committing under a key that storage had lost](open-tenant-outlives-its-lost-key.md) |
 | loss | [A worker that woke from a pause ran an old purge, and erased the name's later tenant](paused-worker-purges-later-tenant.md) |
@@ -520,6 +521,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A clock that is 0.9 s fast misdates commits](slightly-fast-clock-misdates-commits.md) |
 | wrong | [A slow listing showed an open tenant's old hold as current](slow-listing-shows-old-troubles.md) |
 | wrong | [The first attempt of a resent admin call landed late, and undid a newer call](stale-admin-resend.md) |
+| wrong | [The status says that all is well beside a damaged head that a backup or a listing has met](status-misses-damaged-head.md) |
 | wrong | [`--at-time 90m` counts back from the caller's clock](time-ago-goes-by-callers-clock.md) |
 | wrong | [A listing's usage fell when a writer took its own next lease](usage-falls-at-a-writers-next-lease.md) |
 | leak | [A tenant that goes to sleep while the retention is briefly raised keeps its history for the longer time](brief-raise-keeps-history.md) |
@@ -536,6 +538,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | leak | [A tenant that is kept open by reads alone never expires its history](read-only-open-tenant-never-expires.md) |
 | leak | [Creating a purged tenant's name again left its late upload in the bucket](recreated-name-keeps-late-upload.md) |
 | leak | [A restored tenant keeps its history for a retention that has been lowered](restored-history-outlasts-retention.md) |
+| leak, **open** | [A tenant that was once undeleted keeps its earlier tags after its final deletion](tags-of-once-undeleted-tenant-stay-for-good.md) |
 | leak | [A template kept the words of deleted rows in FTS4 and external-content indexes](template-keeps-deleted-words.md) |
 | leak | [An upload that landed over half a minute after a purge stayed in the bucket](upload-lands-after-purge.md) |
 | outage | [One held tenant whose head is damaged keeps every group's tags from ending](held-tenants-damaged-head-stops-all-tags-ending.md) |
@@ -555,6 +558,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [A fork that was made in time waits past 10 s for its examination](examination-makes-fork-late.md) |
 | minor | [A fix's report had gaps](fix-report-has-gaps.md) |
 | minor | [A worker that dies as it makes a tenant can leave it in a deleted group](killed-creation-leaves-no-group.md) |
+| minor, **damage** | [A tag that 0.6.0 has sealed differs from a backup's copy that has it as pending](tag-sealed-by-old-release-differs-from-pending-copy.md) |
 | minor | [A write that its request undid keeps the tenant awake](undone-write-keeps-tenant-awake.md) |
 
 ## backups
@@ -576,11 +580,13 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A cluster that is restored from an earlier snapshot lacks later legal holds](cluster-from-earlier-snapshot-drops-legal-hold.md) |
 | loss | [For up to an hour, a continuous backup has no state with a deleted tenant's group tag](continuous-backup-lacks-deleted-tenants-pending-tag.md) |
 | loss | [A tenant that was deleted during a run was set aside as of the run before](deletion-during-run-lacks-last-commits.md) |
+| loss | [A deletion that is undone still costs the last copy of a tag with no end](deletion-lets-prune-take-lost-tag-at-once.md) |
 | loss | [One blank reply from S3 gave a hollow backup that passed its check](empty-listing-hollows-backup.md) |
 | loss | [After a restore from a continuous backup, expiry deleted a file that the tenant needed](expiry-deletes-restored-tenants-live-file.md) |
 | loss | [A backup gave up a deleted tenant's last commits if one fetch of them failed](failed-fetch-drops-deleted-tenants-last-commits.md) |
 | loss | [After a failed import of a reserved name, the janitor erases the tenant that `restore-cluster` brings back](failed-import-erases-restored-tenant.md) |
 | loss | [With a short retention, a continuous backup lost commits that it had](follower-drops-commits-before-pruning.md) |
+| loss | [A continuous backup drops a group's tag that storage has lost, with no prune](follower-drops-lost-group-tag.md) |
 | loss | [A follower replaced a sound copy with one that lacked a large commit's file](follower-ignores-files-that-the-log-needs.md) |
 | loss | [A continuous backup ignored commits under a lease number that was used again](follower-ignores-reused-lease.md) |
 | loss | [A continuous backup never copied a template that was made again](follower-keeps-lost-template.md) |
@@ -592,9 +598,12 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [The keys' backup missed a change of master key whose command had failed](keys-backup-misses-a-failed-change.md) |
 | loss | [A large backup exits with 0 though its snapshot can't be restored](large-backup-succeeds-though-it-cannot-restore.md) |
 | loss | [A head that reached only one store counts as restored](lone-head-counts-as-restored.md) |
+| loss | [The backup drops a kept tag once storage has lost its deleted tenant's record](lost-record-of-deleted-tenant-erases-kept-tag.md) |
+| loss | [An old copy of storage forgets a keys' place, and the status frees a master key that it needs](old-copy-forgets-keys-place.md) |
 | loss | [A prune by 0.4.0 empties the copies that were set aside, and later prunes fail](old-prune-guts-asides-and-blocks-pruning.md) |
 | loss | [An earlier namesake's tombstone made the backup drop a tenant that nobody had deleted](old-tombstone-drops-later-tenant-from-backup.md) |
 | loss | [One unreadable file stopped the copy of the audit log](one-audit-file-stops-the-copy.md) |
+| loss | [A plain `tag delete` gives up the last copy of another tag of that name](plain-tag-delete-gives-up-kept-tag.md) |
 | loss | [Pruning deleted files that Paddock never wrote](prune-deletes-foreign-files.md) |
 | loss | [After one lost object, a prune deleted sound files of a snapshot that it kept](prune-deletes-kept-files-after-one-lost-object.md) |
 | loss | [Pruning a place that was also the cluster's storage deleted the live tenants' files](prune-deletes-live-storage.md) |
@@ -673,7 +682,9 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | leak | [A tenant that a backup missed was given its purged namesake's books](missed-tenant-keeps-purged-namesake.md) |
 | leak | [A prune could leave an erased tenant in the place without a word](prune-hides-what-it-kept.md) |
 | leak | [A copy from a backup was plain, though its tenant had since got a master key](restored-copy-lacks-a-later-master-key.md) |
+| leak | [A reused name keeps purged tenants in the backup for good](reused-name-keeps-purged-tenants-in-backup.md) |
 | leak | [A shred just before an accepted loss never reaches the keys' place](shred-before-accepted-loss-never-reaches-backup.md) |
+| leak, **open** | [A shred by a worker of 0.6.0 may not reach the keys' backup that this release makes](shred-by-old-release-never-reaches-new-backup.md) |
 | leak | [A key that was copied during its shred stayed in the keys' place](shred-misses-key-copied-beside-it.md) |
 | leak | [A shred missed the keys that storage had lost](shred-misses-keys-that-storage-lost.md) |
 | leak | [Of many shreds between two backups, the first never reach the keys' place](shreds-push-out-their-waivers.md) |
@@ -711,6 +722,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [backup restore refused tenants that Paddock itself had made](backup-restore-refuses-sound-tenants.md) |
 | refusal | [One tenant with over about 36,000 files made restore-cluster fail](hot-tenant-breaks-restore-cluster.md) |
 | refusal | [A bucket with Object Lock took no backup](locked-bucket-takes-no-backup.md) |
+| refusal | [One damaged head stops the whole prune, and damaged waivers stop a name's purges](one-damaged-head-stops-every-prune.md) |
 | refusal | [One paused worker fails `restore-cluster`, which then advises a purge](paused-worker-fails-restore-cluster.md) |
 | refusal | [A cluster's restore leaves out the tenants of a lost template whose name was used again](restore-leaves-out-tenants-of-lost-template.md) |
 | refusal | [A run beside a continuous backup missed a tenant that had just been mended](run-beside-follower-misses-mended-tenant.md) |
@@ -724,6 +736,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [One run with a clock that was ahead stopped pruning until that date](future-snapshot-ends-pruning.md) |
 | minor | [A resent note of a backup could put back an older time and schedule](late-note-ages-backup.md) |
 | minor | [If the day's first run missed a tenant, nothing was pruned that day](missed-tenant-stops-pruning.md) |
+| minor | [A backup that fails for a purged tenant's key doesn't say how to be rid of it](purged-tenants-key-fails-every-backup.md) |
 | minor | [A restore that began with `--no-fence` set no fence when it was run again without it](rerun-without-no-fence-sets-no-fence.md) |
 | minor | [Any trouble in a batch makes the copying of a large tenant start again](restore-starts-large-tenants-again.md) |
 | minor | [The status reported a stopped follower for good, although its advice had been followed](stopped-follower-stays-in-the-status.md) |
@@ -801,6 +814,8 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [Giving memory back empties other cached pages where the kernel's pages are large](large-kernel-pages-empty-cached-pages.md) |
 | loss | [A copy of storage that lacked only its last second passed after every worker had crashed](last-seconds-copy-of-storage-passes.md) |
 | loss | [A mover's late publish of the map undoes the first group's return to a copy, and new commits are lost](late-map-brings-back-lost-history.md) |
+| loss, **open** | [The cluster erases a deleted tenant's files once the bucket has lost its record](lost-record-lets-new-tenant-erase-kept-files.md) |
+| loss, **open** | [After whole hosts go back to a snapshot, a purge can erase a tenant whose hold was lost](machines-snapshot-lets-purge-take-held-tenant.md) |
 | loss, **open** | [An old copy of storage lacks a group's tag that was made after it](old-copy-lacks-later-group-tag.md) |
 | loss | [An old copy of storage silently lost the commit of a tenant that had just woken](old-copy-loses-woken-tenants-commit.md) |
 | loss | [An old copy of the bucket is taken for the original](old-copy-of-storage-accepted.md) |
@@ -884,6 +899,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A new group with one store that was started on 0.2.0 takes its other two for lost](upgraded-spare-store-accuses-peers.md) |
 | outage | [With storage in a versioned bucket of SeaweedFS, no backup ends, and listings repeat tenants](versioned-bucket-never-backs-up.md) |
 | outage | [A move fills the disks of a group that has no room for it](weight-is-accepted-for-group-with-no-room.md) |
+| refusal, **open** | [A deleted tenant whose record fails its checksum can't be purged](damaged-record-cannot-be-purged.md) |
 | refusal | [On lagging links, SQL that reads pages from storage is cut off](lag-cuts-off-page-reads.md) |
 | refusal | [No cluster can be founded on MinIO](no-cluster-starts-on-minio.md) |
 | refusal | [Stores that are far away, but idle, are taken for overloaded](slow-stores-refuse-opens.md) |
@@ -902,6 +918,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [A saved frontier could lack both a mirrored head and the mark that stands for it](saved-frontier-lacks-mirrored-head.md) |
 | minor | [Calls failed just after an outage of storage had ended](shared-read-fails-calls-after-an-outage.md) |
 | minor, **open** | [A superseded writer's write or deletion of a file can still take effect](superseded-writer-stores-its-file.md) |
+| minor | [On full stores, a deletion, a fork or a tag times out without naming the disks](timeout-hides-full-stores.md) |
 | minor | [A request that waits for storage twice is refused after up to 18 s](waits-for-storage-add-up.md) |
 
 ## cluster
