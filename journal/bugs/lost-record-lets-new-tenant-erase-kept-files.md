@@ -6,7 +6,7 @@ Severity: loss
 
 - Symptom: The tenant's kept tags are gone from the cluster, and putting the record back no longer helps. The status says nothing, and each backup warns
 - Trigger: The bucket loses the object `heads/.deleted.NAME.N`, and then the name is used again, or that happens within a minute of the deletion
-- Remedy: Read the tags from a backup, which [keeps them](lost-record-of-deleted-tenant-erases-kept-tag.md)
+- Remedy: Read the tags from a backup, which keeps them
 
 **Found** by a developer (a model), while fixing the same mistake in the backup.
 
