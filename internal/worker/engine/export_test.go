@@ -44,3 +44,12 @@ func fill(p *admit.Pool) (free func()) {
 
 // WaitingForMemory returns how many requests do.
 func (e *Engine) WaitingForMemory() int { return e.running.Waiting() + e.reading.Waiting() }
+
+// ReadingBytes returns the memory that is claimed for reading schemas.
+func (e *Engine) ReadingBytes() int64 { return e.reading.Used() }
+
+// ForgetSchema does as the cache does when it is full.
+func (d *Database) ForgetSchema() { d.forgetSchema() }
+
+// TurnIsWanted says whether a request waits for the write turn.
+func (d *Database) TurnIsWanted() bool { return d.turn.Contended() }

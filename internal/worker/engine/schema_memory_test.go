@@ -152,3 +152,31 @@ func TestReadingASchemaWaitsForNoStatement(t *testing.T) {
 	must(t, tn.RereadSchema(t.Context()))
 	equal(t, tn.KeepsSchema(), true)
 }
+
+// The turn's holder may need that memory next.
+func TestARequestKeepsNoMemoryForASchemaWhileItWaitsForTheTurn(t *testing.T) {
+	e := newEngineWith(t, engine.Config{})
+	tn := newTenant(t, e, longView(7, 900_000)+`CREATE TABLE t(a)`)
+	holder, waiter := tn.stream(), tn.stream()
+	waiter.want(`BEGIN`, "")
+	holder.script(`BEGIN IMMEDIATE; INSERT INTO t VALUES (1)`)
+	tn.ForgetSchema()
+	answered := make(chan struct{})
+	go func() {
+		defer close(answered)
+		waiter.want(`CREATE TABLE u(a)`, "")
+	}()
+	for !tn.TurnIsWanted() {
+		select {
+		case <-answered:
+			t.Fatal("the request didn't wait for the turn")
+		default:
+			runtime.Gosched()
+		}
+	}
+	_, running := e.Running()
+	equal(t, tn.KeepsSchema(), true)
+	equal(t, running+e.ReadingBytes(), 0)
+	holder.want(`ROLLBACK`, "")
+	<-answered
+}
