@@ -47,6 +47,7 @@ var open = []bug{
 	{"old-dumps-rows-miss-migration", always, 1, 5},
 	{"parts-lack-renamed-tenant", always, 1, 15},
 	{"query-wakes-tenant-that-needs-mend", always, 1, 12},
+	{"queued-large-writes-starve-the-turns-holder", always, 1, 12},
 	{"renamed-list-repeats-migration", always, 1, 5},
 	{"repair-after-failed-script-commits-alone", always, 1, 5},
 	{"replica-drops-lone-begin", always, 1, 5},

@@ -18,7 +18,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [storage](#storage) | 32 | 7 | 11 | 47 | 8 | 13 | 7 |
 | [cluster](#cluster) | 6 | 4 | 0 | 36 | 1 | 6 | 4 |
 | [access](#access) | 7 | 6 | 53 | 7 | 11 | 7 | 1 |
-| [overload](#overload) | 0 | 0 | 0 | 45 | 17 | 8 | 2 |
+| [overload](#overload) | 0 | 0 | 0 | 45 | 18 | 8 | 3 |
 | [clients](#clients) | 57 | 66 | 3 | 40 | 41 | 16 | 27 |
 | [operations](#operations) | 8 | 29 | 6 | 16 | 3 | 17 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 12 | 0 |
@@ -1132,6 +1132,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A neighbour's arguments count against a tenant's `memory_bytes`, so its tiny statements fail](neighbour-uses-up-memory-limit.md) |
 | refusal | [Neighbours' reports held up a short query whose tenant had to read a large schema](neighbours-reports-refuse-large-schemas-short-queries.md) |
 | refusal | [Open tenants are refused as if they were cold](open-tenants-are-refused-as-cold.md) |
+| refusal, **open** | [Large writes that wait for the write turn keep out its holder's large statement](queued-large-writes-starve-the-turns-holder.md) |
 | refusal | [A report that shared its cores is refused after a failover](report-loses-its-turns-at-failover.md) |
 | refusal | [Reading a large schema again rolled back open transactions](reread-of-schema-loses-open-transactions.md) |
 | refusal | [After a change of a large schema, a tenant's writes stood still for seconds](schema-claims-deadlock-with-write-turn.md) |

@@ -8,6 +8,6 @@ Severity: refusal
 
 **Cause** A request kept the memory with which it had read the schema while it waited for the write turn. The turn's holder waited for that memory.
 
-**Fix** [Reading has its own claim](neighbours-reports-refuse-large-schemas-short-queries.md), which ends with it.
+**Fix** [Reading has its own claim](neighbours-reports-refuse-large-schemas-short-queries.md), which ends with it. [Large requests](queued-large-writes-starve-the-turns-holder.md) still queue with their memory.
 
 **Test** `TestARequestKeepsNoMemoryForASchemaWhileItWaitsForTheTurn`.
