@@ -40,7 +40,14 @@ func TestAMigrationIsRecordedForTheFrameworkThatCouldRunItAgain(t *testing.T) {
 			"adonis_schema", "CREATE TABLE adonis_schema_versions(version); CREATE TABLE adonis_schema(id, name, batch, migration_time)",
 			"INSERT INTO adonis_schema(id, name) SELECT max(rowid), 'b' FROM adonis_schema",
 		},
-		"laravel": {"migrations", "CREATE TABLE migrations AS SELECT 'a' migration, 1 batch", "INSERT INTO migrations VALUES ('b', 2)"},
+		"laravel": {
+			"migrations", "CREATE TABLE migrations(migration, batch NOT NULL)",
+			"INSERT INTO migrations(migration, batch) SELECT 'b', ifnull(max(batch), 0) + 1 FROM migrations",
+		},
+		"umzug":    {"sequelize_meta", "CREATE TABLE sequelize_meta(name)", "INSERT INTO sequelize_meta VALUES ('b')"},
+		"doctrine": {"doctrine_migration_versions", "CREATE TABLE doctrine_migration_versions(version, executed_at)", "INSERT INTO doctrine_migration_versions VALUES ('2', random())"},
+		"numbers":  {"migrations", "CREATE TABLE migrations(version); INSERT INTO migrations VALUES (1), (2)", "INSERT INTO migrations VALUES (3)"},
+		"dates":    {"migrations", "CREATE TABLE migrations AS SELECT '2027-01-01' version", "INSERT INTO migrations VALUES ('2027-01-02')"},
 	} {
 		in := " --group " + group
 		cli.Prints("", "group create "+group)
@@ -71,7 +78,7 @@ func TestOnlyAFrameworksOwnTableNeedsARecord(t *testing.T) {
 	s.terminal().Prints("", "migrate add "+s.folderOf("1_tables.sql", `-- migrate:up
 		CREATE TABLE t AS SELECT 7 x; CREATE TABLE invoices(id, version_num, migration_time, migration_name); CREATE TABLE release(version_num);
 		CREATE TABLE immigration_fees(name); CREATE VIRTUAL TABLE migration USING fts5(version); CREATE TABLE migrations(id, name, species);
-		CREATE TABLE changelog(id, description); CREATE TABLE schema_migrations(version);`, "2_cents.sql", rightCents))
+		CREATE TABLE changelog(id, description); CREATE TABLE migration_versions(version, title); CREATE TABLE schema_migrations(version);`, "2_cents.sql", rightCents))
 	s.sql(token, readCents).gives("700")
 	s.sql(token, "INSERT INTO schema_migrations VALUES (1)").has("that table's tool would run it again") // since it is dbmate's
 }
@@ -102,6 +109,34 @@ func TestAMigrationRepeatsNoneOfSeveralThatItsFrameworkHasRun(t *testing.T) {
 	}
 	cli.With(toC+"UPDATE t SET x = x + 1; INSERT OR IGNORE INTO django_migrations VALUES ('books', 'c'), ('books', 'd') EXCEPT SELECT * FROM django_migrations").Prints("", command)
 	s.sql(token, readCents).gives("701")
+}
+
+func TestABranchOfAlembicsMustSayWhatItFollows(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	cli := s.terminal()
+	const fork = "; INSERT INTO alembic_version (version_num) VALUES ('c') RETURNING version_num"
+	const merge = fork + "; DELETE FROM alembic_version WHERE version_num = 'b'; UPDATE alembic_version SET version_num = 'e' WHERE version_num = 'c'"
+	const forkAtB = "; INSERT INTO alembic_version SELECT 'c' WHERE (SELECT group_concat(version_num ORDER BY version_num) FROM alembic_version) = 'b'"
+	for group, c := range map[string]struct{ heads, record, complaint string }{
+		"blind":  {"('b'), ('d')", fork, "starts a branch"}, // d follows c
+		"ahead":  {"('b'), ('d')", forkAtB, "the framework may have run that"},
+		"named":  {"('b')", forkAtB, ""},
+		"merged": {"('b')", merge, ""},
+	} {
+		in := " --group " + group
+		cli.Prints("", "group create "+group)
+		cli.With("CREATE TABLE t AS SELECT 7 x; CREATE TABLE alembic_version(version_num); INSERT INTO alembic_version VALUES "+c.heads).Prints("", "migrate add - --name 1_tables"+in)
+		token := s.create(group, `{"group": "`+group+`"}`)
+		s.sql(token, readCents).gives("7")
+		if add := "migrate add - --name 2_cents" + in; c.complaint == "" {
+			cli.With(rightCents+c.record).Prints("", add)
+			s.sql(token, readCents).gives("700")
+		} else {
+			cli.With(rightCents+c.record).Fails(c.complaint, add)
+			s.sql(token, readCents).gives("7")
+		}
+	}
 }
 
 func TestATemplateWithAnUnvouchedListIsToldWhatToDo(t *testing.T) {

@@ -10,7 +10,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 |---|---|---|---|---|---|---|---|
 | [sql](#sql) | 36 | 49 | 0 | 19 | 29 | 9 | 6 |
 | [transactions](#transactions) | 20 | 33 | 0 | 9 | 25 | 1 | 1 |
-| [migrations](#migrations) | 92 | 24 | 0 | 22 | 12 | 8 | 6 |
+| [migrations](#migrations) | 94 | 24 | 0 | 23 | 12 | 8 | 6 |
 | [imports](#imports) | 9 | 20 | 0 | 1 | 8 | 1 | 0 |
 | [tenants](#tenants) | 20 | 30 | 17 | 1 | 10 | 8 | 3 |
 | [backups](#backups) | 72 | 39 | 12 | 26 | 15 | 11 | 2 |
@@ -270,6 +270,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [An accepted loss forgot a `migrate skip`, and the tenant took that migration](accepted-loss-forgets-skip-and-migrates-twice.md) |
 | loss | [Active Record without its table of metadata ran a migration again](active-record-without-metadata-repeats-migration.md) |
 | loss | [`migrate add` succeeded although only a canary could have the migration](add-succeeds-behind-a-failed-canary.md) |
+| loss | [Paddock repeated the first revision of a branch that Alembic had run](alembic-branch-repeats-migration.md) |
 | loss | [An amendment made tenants run a migration that their tool had applied](amend-reruns-tool-migration.md) |
 | loss | [A tenant that was held as astray counted as having the migration that it lacked](astray-tenant-counts-as-migrated.md) |
 | loss | [A tenant that was restored from a backup took a migration twice](backup-restore-repeats-migration.md) |
@@ -354,6 +355,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss, **open** | [A tool repeats a migration of Paddock's that it runs with no transaction](tool-without-transaction-repeats-migration.md) |
 | loss | [The shell loads an old dump into a migrated tenant, if any other statement follows it](trailing-statement-passes-dump-guard.md) |
 | loss | [A new writer takes writes on the word of a plan that may be an old copy](unchecked-plan-lets-a-new-writer-serve.md) |
+| loss | [Umzug and Doctrine 2 could run a migration of Paddock's again, with their default tables](underscored-sequelize-repeats-migration.md) |
 | loss | [Migrations ran again if their tool's table had an unknown name](unread-tools-table-reruns-migrations.md) |
 | loss | [After the upgrade from 0.1.0, a tenant's own SQL could still make it repeat a migration](upgraded-tenant-repeats-migration.md) |
 | loss | [An old dump loads into a migrated tenant, if a virtual table comes before its first row](virtual-table-passes-dump-guard.md) |
@@ -392,6 +394,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A worker's clean stop during a long migration takes its tenant down until the migration has run again](handover-in-migration-stops-reads.md) |
 | outage | [A migration that changed no page ran for ever](idle-migration-loops-for-ever.md) |
 | outage | [A tenant's large `libsql_migrations` takes its worker past `--memory`](large-migration-list-passes-memory.md) |
+| outage | [A correct record was refused in an application's own list of versions](list-of-versions-refuses-its-record.md) |
 | outage | [A migration that outlasted the idle time never ended](long-migration-never-ends.md) |
 | outage | [A migration that outgrows its writer's room starts again for ever, and its tenant stays down](migration-without-room-loops.md) |
 | outage | [600 KB of `<` in migrations overflowed the cluster record](migrations-overflow-cluster-record.md) |

@@ -10,6 +10,6 @@ Severity: outage
 
 **Cause.** [The guard](knex-runs-paddocks-migration-again.md) matched parts of names and of SQL, and guessed a row's key from its columns' names.
 
-**Fix.** `migrationfile.Frameworks` has each real list's default name, columns and key, and nothing else counts. Six lists, whose columns no ordinary table has, count under any name. The cost is that [other lists](renamed-list-repeats-migration.md) aren't guarded, even with `migrat` in their names. A developer (a model) wrote most rows from its knowledge of those frameworks, without running them. A wrong row would leave its list unguarded.
+**Fix.** `migrationfile.Frameworks` has each real list's default name, columns and key, and nothing else counts. Six lists, whose columns no ordinary table has, count under any name. The cost is that [other lists](renamed-list-repeats-migration.md) aren't guarded, even with `migrat` in their names. A developer (a model) wrote most rows from its knowledge of those frameworks, and another [checked each](../framework-lists.md).
 
 **Test.** `TestOnlyAFrameworksOwnTableNeedsARecord` and `TestAMigrationIsRecordedForTheFrameworkThatCouldRunItAgain` in `e2e`.

@@ -17,6 +17,8 @@ type Framework struct {
 	AnyName string
 	// Counts says that its one row has the number of the last migration.
 	Counts bool
+	// Heads says that it has only the last migration of each branch.
+	Heads bool
 }
 
 // Frameworks has those that are known to run on SQLite.
@@ -24,7 +26,7 @@ var Frameworks = []Framework{
 	{Name: "Active Record, Ecto or dbmate", Table: "schema_migrations", Key: "version", Rest: "..."},
 	{Name: "AdonisJS", Table: "adonis_schema", Key: "name", Rest: "batch ..."},
 	{Name: "Aerich", Table: "aerich", Key: "app version", Rest: "content ..."},
-	{Name: "Alembic", Table: "alembic_version", Key: "version_num", AnyName: "primary key (version_num)"},
+	{Name: "Alembic", Table: "alembic_version", Key: "version_num", AnyName: "primary key (version_num)", Heads: true},
 	{Name: "Bun", Table: "bun_migrations", Key: "name", Rest: "group_id ..."},
 	{Name: "CakePHP", Table: "cake_migrations", Key: "version plugin", Rest: "..."},
 	{Name: "CodeIgniter 3", Table: "migrations", Key: "version", Counts: true},
@@ -33,7 +35,9 @@ var Frameworks = []Framework{
 	{Name: "DbUp", Table: "schemaversions", Key: "scriptname", Rest: "applied ..."},
 	{Name: "Django", Table: "django_migrations", Key: "app name", Rest: "..."},
 	{Name: "Doctrine", Table: "doctrine_migration_versions", Key: "version", Rest: "executed_at execution_time", AnyName: "execution_time"},
-	{Name: "Doctrine 2", Table: "migration_versions", Key: "version", Rest: "..."},
+	{Name: "Doctrine 1 or 2", Table: "doctrine_migration_versions", Key: "version", Rest: "..."},
+	{Name: "Doctrine 1 in Symfony", Table: "migration_versions", Key: "version"},
+	{Name: "Doctrine 2 in Symfony", Table: "migration_versions", Key: "version", Rest: "executed_at"},
 	{Name: "Effect", Table: "effect_sql_migrations", Key: "migration_id", Rest: "..."},
 	{Name: "Entity Framework", Table: "__efmigrationshistory", Key: "migrationid", Rest: "productversion", AnyName: "productversion"},
 	{Name: "Evolve", Table: "changelog", Key: "version name", Rest: "checksum installed_by installed_on success ..."},
@@ -64,6 +68,7 @@ var Frameworks = []Framework{
 	{Name: "Sequel", Table: "schema_info", Key: "version", Counts: true},
 	{Name: "Sequel", Table: "schema_migrations", Key: "filename"},
 	{Name: "Sequelize", Table: "sequelizemeta", Key: "name", Rest: "..."},
+	{Name: "Sequelize", Table: "sequelize_meta", Key: "name", Rest: "..."}, // if its models are `underscored`
 	{Name: "Strapi", Table: "strapi_migrations", Key: "name", Rest: "..."},
 	{Name: "TypeORM", Table: "migrations", Key: "name", Rest: "id timestamp"},
 	{Name: "Yii", Table: "migration", Key: "version", Rest: "apply_time"},

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"paddock/internal/base/migrationfile"
@@ -46,8 +47,11 @@ func disclaimed(sql string) set {
 type frameworkList struct {
 	migrationfile.Framework // with the table's real name
 
-	had      set // the keys of all rows that it has had since the step began
+	// The keys of its rows before the step's first record, after its latest, and at any time before that one.
+	first, last, had set
+
 	recorded bool
+	inserted bool // some row, whatever the table had
 }
 
 // frameworkLists leaves out the tables that [Plan.JudgeTool] guards: golang-migrate's, and dbmate's.
@@ -77,22 +81,30 @@ func (p *Plan) usesDbmate(sql string) bool {
 	return migrationfile.File{SQL: sql}.IsDbmates() || slices.ContainsFunc(p.Steps, func(s Step) bool { return s.file().IsDbmates() })
 }
 
-// rows returns their keys. Those of a count sort as its numbers do.
+// rows returns their keys.
 func (l *frameworkList) rows(q Query) (set, error) {
 	key := "quote(" + strings.ReplaceAll(l.Key, " ", ") || quote(") + ")"
-	if l.Counts {
-		key = "format('%020d', " + l.Key + ")"
-	}
 	rows, err := q.keys(key, "main."+sqltext.QuoteName(l.Table))
 	return rows, during("reading "+l.Table, err)
 }
 
 // gained returns how many rows are of migrations that the table hasn't stood for.
 func (l *frameworkList) gained(rows set) int {
-	if l.Counts && slices.Compare(rows.sorted(), []string{slices.Max(append(l.had.sorted(), ""))}) < 0 {
-		return 0
+	highest := 0 // a count stands for all lower numbers too
+	for key := range l.had {
+		if number, err := strconv.Atoi(key); l.Counts && err == nil {
+			highest = max(highest, number)
+		}
 	}
-	return len(unlisted(rows.sorted(), l.had))
+	return len(slices.DeleteFunc(unlisted(rows.sorted(), l.had), func(key string) bool {
+		number, err := strconv.Atoi(key)
+		return l.Counts && err == nil && number < highest
+	}))
+}
+
+// branchedBlindly says whether the step has begun a branch beside a head that it took no notice of. That may be further along the same branch.
+func (l *frameworkList) branchedBlindly() bool {
+	return l.Heads && l.inserted && slices.ContainsFunc(l.first.sorted(), func(head string) bool { return l.last[head] })
 }
 
 // meant returns how many rows an INSERT would add if the table were empty. So neither a filter nor OR IGNORE hides one that is there.
@@ -111,7 +123,9 @@ func (l *frameworkList) record(q Query, statement []byte, run func() (changed in
 	if err != nil {
 		return err
 	}
-	maps.Copy(l.had, before)
+	if maps.Copy(l.had, before); !l.recorded {
+		l.first = before
+	}
 	meant, err := l.meant(q, statement)
 	if err != nil {
 		return err
@@ -120,8 +134,8 @@ func (l *frameworkList) record(q Query, statement []byte, run func() (changed in
 	if err != nil {
 		return err
 	}
-	after, err := l.rows(q)
-	if l.recorded = true; err == nil && (changed == 0 || !sqltext.Starts(statement, "delete") && l.gained(after) < max(meant, int(changed))) {
+	l.recorded, l.inserted = true, l.inserted || meant > 0
+	if l.last, err = l.rows(q); err == nil && (changed == 0 || !sqltext.Starts(statement, "delete") && l.gained(l.last) < max(meant, int(changed))) {
 		return refusal("`%.200s` adds nothing to %s for some migration, so the framework may have run that one on this tenant. "+
 			"Run the rest with the framework too, and then skip this migration there", sqltext.TrimStart(statement), l.Table)
 	}
@@ -168,6 +182,10 @@ func (p *Plan) RunMindful(q Query, run Run, sql string) error {
 		if !l.recorded && left[l.Table] {
 			return refusal("it adds nothing to %s, so %s could run it again. Add the row that the framework would, "+
 				"or the line `-- paddock: not for %[1]s` if it is none of those. If no framework uses that table any more, drop it", l.Table, l.Name)
+		}
+		if l.branchedBlindly() {
+			return refusal("it starts a branch in %s, which %s may have run on this tenant. Name the heads that it follows, as in `INSERT INTO %[1]s "+
+				"SELECT 'NEW' WHERE (SELECT group_concat(%[3]s ORDER BY %[3]s) FROM %[1]s) = 'OLD,OTHER'`", l.Table, l.Name, l.Key)
 		}
 	}
 	return err
