@@ -479,36 +479,49 @@ func TestNothingIsPrunedBetweenAnOldCopysReturnAndItsAcceptance(t *testing.T) {
 	s.placeGives(place, map[string]string{"acme": "7 8"})
 }
 
-func TestNothingIsPurgedWhileNobodyRemembersTheHolds(t *testing.T) {
+func TestNothingIsPurgedUntilTheRecordIsConfirmed(t *testing.T) {
 	s := startFileSite(t)
-	s.seven("acme", "first", "second")
+	master, _ := s.masterFile()
+	s.seven("acme", "other")
+	s.cli.Prints("", "tenant key set acme", master)
 	s.cli.Prints("", "tag create audit --tenant acme")
+	s.cli.Prints("", "tag create december --group default")
 	goBack, workers := s.copyStorage(), s.Role(api.RoleWorker)
+	memory := func(n *devcluster.Node) string { return filepath.Join(n.Dir, "cluster", "orders") }
+	early, err := os.ReadFile(memory(workers[0]))
+	s.must(err)
 	s.cli.Prints("", "tenant legal-hold acme --reason case")
-	forget := func(workers ...*devcluster.Node) {
-		s.must(devcluster.StopInOrder(s.Nodes))
-		for _, n := range workers {
-			s.must(os.Remove(filepath.Join(n.Dir, "cluster", "orders")))
+	s.soon("a worker remembers the hold", func() bool {
+		now, _ := os.ReadFile(memory(workers[0]))
+		return strings.Contains(string(now), "legal_holds")
+	})
+	refused := func() {
+		for _, command := range []string{"tenant delete acme --purge", "tenant shred acme", "tenant delete other --purge", "tag delete audit --tenant acme", "tag delete december --group default"} {
+			s.cli.Fails("KEPT.*migrate confirm", command)
 		}
 	}
-	forget(workers[1:]...)
+
+	s.must(devcluster.StopInOrder(s.Nodes))
+	for _, n := range workers[1:] {
+		s.must(os.Remove(memory(n)))
+	}
 	goBack()
 	s.soon("one worker's memory is enough", func() bool {
 		return s.admin("GET /v1/tenants/acme", "").status == http.StatusOK && s.show("acme").LegalHold != nil
 	})
-	for i, name := range []string{"first", "second"} {
-		s.cli.Prints("Purged", "tenant delete --purge --url", workers[i].URL, name)
-	}
+	refused()
 
-	forget(workers...)
+	s.must(devcluster.StopInOrder(s.Nodes))
+	for _, n := range workers { // as after a snapshot of whole hosts
+		s.must(os.WriteFile(memory(n), early, 0o600))
+	}
 	goBack()
-	for range 2 { // neither a restart nor a second acceptance brings any memory
-		s.cli.Fails("no worker remembers the legal holds", "tenant delete acme --purge")
-		s.cli.Fails("no worker remembers the legal holds", "tag delete audit --tenant acme")
+	for range 2 { // neither a restart nor a second acceptance confirms anything
+		refused()
 		s.must(devcluster.StopInOrder(s.Nodes))
 		s.must(s.Restart(t.Context()))
 		s.cli.Prints("", "accept-loss --all --yes")
 	}
 	s.confirmMigrations()
-	s.cli.Prints("Purged", "tenant delete first --purge")
+	s.cli.Prints("Purged", "tenant delete other --purge")
 }

@@ -75,7 +75,7 @@ func TestAnOldCopyOfStorageUndoesNoOrderToKeep(t *testing.T) {
 	kept := bodyOf[api.TagList](s.admin("GET /v1/groups/books/tags", "")).Tags[0].KeepUntil
 	goBack()
 
-	cli.Fails("legal hold", "tenant delete held --purge")
+	cli.Fails("migrate confirm", "tenant delete held --purge")
 	cli.Prints("2160h", "retention --group books")
 	if tags := bodyOf[api.TagList](s.admin("GET /v1/groups/books/tags", "")).Tags; len(tags) != 1 || !tags[0].KeepUntil.Equal(kept) {
 		t.Errorf("the group has %+v, and its tag was to be kept until %v", tags, kept)
@@ -86,6 +86,7 @@ func TestAnOldCopyOfStorageUndoesNoOrderToKeep(t *testing.T) {
 	cli.Prints("Created", "tenant undelete free --as proof")
 
 	s.confirmMigrations()
+	cli.Fails("under a legal hold", "tenant delete held --purge")
 	s.soon("only the held tenant is kept", func() bool { return len(s.deletedNames()) == 1 })
 	cli.Prints("Created", "tenant undelete held")
 	s.awaitStatus(true, "All is well")
@@ -103,6 +104,7 @@ func TestAShredSparesAKeyThatOnlyTheBackupHasUnlessItIsToldNotTo(t *testing.T) {
 	}
 	first := s.backUp(place)
 	goBack()
+	s.confirmMigrations()
 	export := func(name string) []string {
 		return []string{place, name + "@closed", filepath.Join(t.TempDir(), "copy.db"), "--snapshot", first}
 	}
@@ -140,9 +142,11 @@ func TestAShredSparesTheKeyOfATagThatItCouldNotKnowOf(t *testing.T) {
 	if complaint := next.restoreCluster(place, "--no-fence", "--snapshot", untagged); complaint != "" {
 		t.Fatal(complaint)
 	}
+	next.restoreTerminal().Prints("", "migrate confirm")
 	next.restoreTerminal().Fails("KEPT.*--left-behind", "tenant shred acme")
 
 	goBack()
+	s.confirmMigrations()
 	s.cli.Prints("", "tenant shred acme")
 	s.cli.Prints("", "tenant shred named --tags closed")
 	s.backUp(place)
@@ -186,6 +190,9 @@ func TestTheStatusNamesAShredThatAnOldCopyHasUndone(t *testing.T) {
 	goBack := s.copyStorage()
 	s.cli.Prints("", "tenant shred after")
 	goBack()
+	s.awaitStatus(true, "undone when storage went back: after.")
+	s.cli.Fails("migrate confirm", "tenant shred after")
+	s.confirmMigrations()
 	s.awaitStatus(true, "undone when storage went back: after.")
 	s.cli.Prints("Keys destroyed: 1", "tenant shred after")
 	if status := s.admin("GET /v1/status", "").body; bytes.Contains(status, []byte("undone")) {
@@ -351,7 +358,8 @@ func TestAClusterFromAnEarlierSnapshotHasTheLaterOrders(t *testing.T) {
 	}
 
 	s.cli = s.restoreTerminal()
-	s.cli.Fails("legal hold", "tenant delete held --purge")
+	s.confirmMigrations()
+	s.cli.Fails("under a legal hold", "tenant delete held --purge")
 	s.cli.Prints("2160h", "retention")
 	s.cli.Prints(regexp.QuoteMeta(master), "tenant key show own")
 	s.sqlAt(s.AdminToken, "own", "SELECT * FROM t").gives("7")

@@ -22,7 +22,7 @@ A trace is the tenant's head or its record, even an ended one, but not the tombs
 | Option | Why not |
 |---|---|
 | Only stop expiry until the operator confirms | A purge could still erase a tenant whose hold was lost. And migrations make the confirmation urgent, so it would be given in a hurry |
-| Also refuse purges until then | The guides purge damaged tenants, and repeat shreds, at just that time. So they are refused only if no worker remembers the holds |
+| Refuse purges only if no worker remembers the holds | It was the first design, since the guides purged damaged tenants and repeated shreds before the confirmation. But [a worker's memory can go back too](bugs/machines-snapshot-lets-purge-take-held-tenant.md), so all of those now wait for it |
 | A second confirmation, for keeping alone | It was the first design. Once workers remember the orders, it adds a command and a state for little. The price is that `migrate confirm` now speaks for more than its name says |
 | Spread holds between nodes, as revocations are | A hold can be lifted, so that needs a tombstone for each, which 0.6.0 wouldn't write. A worker instead forgets an order once it knows that the record dropped it without going back |
 | Put a lost group's tag back | Its tenants may have lost the commits that it stood for. It is only named |

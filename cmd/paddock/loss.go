@@ -13,7 +13,7 @@ import (
 	"paddock/client"
 )
 
-const keepingNote = "Nothing expires until you have repeated any legal hold, tag, longer retention, order to encrypt or shred that the cluster lacks, and run `paddock migrate confirm`."
+const keepingNote = "Nothing expires, or can be purged or shredded, until you have repeated any legal hold, tag, longer retention or order to encrypt that the cluster lacks, and run `paddock migrate confirm`."
 
 func init() {
 	var all, stores bool

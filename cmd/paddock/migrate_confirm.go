@@ -28,7 +28,8 @@ The other tenants of groups with migrations refuse writes too.
 First run 'paddock migrate add' with each group's latest folder, and amend any migration that it says has
 other SQL. Repeat any rollback, pause, resume or rollout that 'paddock migrate status' doesn't show.
 
-It also lets history, tags, deleted tenants and snapshots expire again, so a cluster with no migrations needs it too.
+It also lets history, tags, deleted tenants and snapshots expire again, and allows purges, shreds and deletions of tags.
+So a cluster with no migrations needs it too.
 First repeat any legal hold or longer retention that the cluster lacks. Never put this command in a deploy script.`,
 		Example: "  paddock migrate confirm",
 	}, func(cmd *cobra.Command, c *client.Client, _ []string) error {

@@ -78,9 +78,11 @@ func (r *Record) Halted() bool { return r.HaltedAt == uint64(r.Confirmed)+1 }
 func (r *Record) Unconfirmed() bool { return r.Rewound != r.Confirmed }
 
 // Confirm takes the operator's word that the record is current, and calls the janitor to all that has waited.
+// The undone shreds can only be repeated afterwards, so it takes a second confirmation to forget those.
 func (r *Record) Confirm() {
+	r.Undone = slices.DeleteFunc(slices.Clone(r.Undone), func(o TenantOrder) bool { return o.Kind != Shred || !r.Unconfirmed() })
 	if r.Unconfirmed() {
-		r.Confirmed, r.LostTags, r.Undone = r.Rewound, nil, nil
+		r.Confirmed, r.LostTags = r.Rewound, nil
 		r.Lowerings++
 	}
 }

@@ -87,3 +87,14 @@ func TestOnlyALossThatMayReachTheRecordNeedsAConfirmation(t *testing.T) {
 		}
 	}
 }
+
+func TestUndoneShredsOutlastOneConfirmation(t *testing.T) {
+	r := &Record{Undone: []TenantOrder{{Kind: SetKey, Tenant: "keyed"}, {Kind: Shred, Tenant: "shredded"}}}
+	r.noteRewound()
+	if r.Confirm(); len(r.Undone) != 1 || r.Undone[0].Kind != Shred {
+		t.Errorf("the first confirmation left %v", r.Undone)
+	}
+	if r.Confirm(); len(r.Undone) != 0 {
+		t.Errorf("the second left %v", r.Undone)
+	}
+}

@@ -91,9 +91,6 @@ func (r *Record) upholdTags(group string, later []GroupTag) {
 	}
 }
 
-// HoldsKnown is false if the record may have gone back, and no worker that remembers its orders has seen it since.
-func (r *Record) HoldsKnown() bool { return !r.Unconfirmed() || r.Remembered == r.Rewound }
-
 // A LostTag is a group's tag that the record has lost by going back.
 type LostTag struct {
 	Group string    `json:"group,omitempty"`
@@ -110,11 +107,10 @@ func (r *Record) NoteLostTag(group string, g GroupTag) {
 
 // Orders is a worker's memory of the orders that it has seen in the record.
 type Orders struct {
-	records  *Records
-	check    func(context.Context) error
-	amnesiac func() bool
-	now      func() time.Time
-	file     statefile.File
+	records *Records
+	check   func(context.Context) error
+	now     func() time.Time
+	file    statefile.File
 
 	turn chan struct{}
 	seen *Record // the last record that known is of; guarded by turn, as known is
@@ -124,16 +120,14 @@ type Orders struct {
 type savedOrders struct {
 	Cluster uint64  `json:"cluster"`
 	Orders  *Record `json:"orders"`
-	// Sure says that they have been those of a record that lacked none. A worker on an empty disk may have begun with an old copy's.
-	Sure bool `json:"sure,omitempty"`
 }
 
 // RememberOrders keeps them on the worker's disk until it closes. check returns once the record is [Record.Unconfirmed] if it may have gone back.
-func (r *Records) RememberOrders(check func(context.Context) error, amnesiac func() bool, now func() time.Time) *Orders {
+func (r *Records) RememberOrders(check func(context.Context) error, now func() time.Time) *Orders {
 	n := r.node
-	o := &Orders{records: r, check: check, amnesiac: amnesiac, now: now, file: n.cache("orders"), turn: make(chan struct{}, 1)}
+	o := &Orders{records: r, check: check, now: now, file: n.cache("orders"), turn: make(chan struct{}, 1)}
 	if !o.file.Load(&o.kept) || o.kept.Cluster != n.config.Cluster.Number || o.kept.Orders == nil {
-		o.kept = savedOrders{n.config.Cluster.Number, r.Current().orders(), !amnesiac()}
+		o.kept = savedOrders{n.config.Cluster.Number, r.Current().orders()}
 	}
 	news := make(chan struct{}, 1)
 	r.OnChange(func(*Record) { parallel.Signal(news) })
@@ -171,9 +165,8 @@ func (o *Orders) reconcile(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	vouched := !o.amnesiac() // before the record is read
 	record, known := o.records.Current(), o.kept.Orders
-	if record == o.seen && o.kept.Sure {
+	if record == o.seen {
 		return nil
 	}
 	lacks := func(r *Record) bool { return r.orders().Restored == known.Restored && new(*r).Uphold(known, o.now()) }
@@ -184,23 +177,18 @@ func (o *Orders) reconcile(ctx context.Context) error {
 		record = o.records.Current()
 	}
 	wentBack := func(r *Record) bool { return r.Unconfirmed() && r.Rewound != known.Rewound && lacks(r) }
-	needs := func(r *Record) bool { return wentBack(r) || o.kept.Sure && !r.HoldsKnown() }
-	if needs(record) {
-		if err := o.records.updateWhile(ctx, needs, func(r *Record) {
+	if wentBack(record) {
+		if err := o.records.updateWhile(ctx, wentBack, func(r *Record) {
 			if wentBack(r) {
 				r.Uphold(known, o.now())
-			}
-			if o.kept.Sure {
-				r.Remembered = r.Rewound
 			}
 		}); err != nil {
 			return err
 		}
 		record = o.records.Current()
 	}
-	sure := o.kept.Sure || vouched && record.HoldsKnown()
-	if orders := record.orders(); o.seen == nil || sure != o.kept.Sure || !bytes.Equal(encode(orders), encode(known)) {
-		o.kept.Orders, o.kept.Sure = orders, sure
+	if orders := record.orders(); o.seen == nil || !bytes.Equal(encode(orders), encode(known)) {
+		o.kept.Orders = orders
 		o.file.Save(o.kept)
 	}
 	o.seen = record

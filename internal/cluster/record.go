@@ -52,9 +52,7 @@ type Record struct {
 	Tags       map[string][]GroupTag     `json:"tags,omitempty"`
 	EndedTags  []TagID                   `json:"ended_tags,omitempty"`
 	LegalHolds map[string]*api.LegalHold `json:"legal_holds,omitempty"` // by tenant
-	// Remembered is the last [Record.Rewound] at which the orders of a later record were upheld. See [Record.HoldsKnown].
-	Remembered uint32    `json:"remembered,omitempty"`
-	LostTags   []LostTag `json:"lost_tags,omitempty"`
+	LostTags   []LostTag                 `json:"lost_tags,omitempty"`
 	// SparedTags has, for a name under a legal hold, the groups' tags that ended while nobody could tell whether it had sealed them.
 	SparedTags map[string]map[string][]GroupTag `json:"spared_tags,omitempty"`
 	// TenantOrders has the latest, and Undone those that storage has lost by going back. One with no tenant stands for any earlier ones.
@@ -160,7 +158,7 @@ func HasRun(ctx context.Context, s storage.Storage) (bool, error) {
 // Adopt takes on all of another cluster's record, apart from what concerns that cluster's own nodes and backups.
 // It keeps its level, which must be no lower.
 func (r *Record) Adopt(from Record) {
-	from.Version, from.Level, from.Removed, from.Draining, from.Remembered = r.Version, r.Level, r.Removed, r.Draining, r.Remembered
+	from.Version, from.Level, from.Removed, from.Draining = r.Version, r.Level, r.Removed, r.Draining
 	from.Backup, from.Restoring, from.Restored, from.Restore, from.Used = r.Backup, r.Restoring, r.Restored, r.Restore, r.Used
 	from.Series, from.PastEras, from.GivenUp, from.Ended = r.Series, r.PastEras, r.GivenUp, r.Ended
 	from.StoreLosses, from.Rewound, from.Confirmed, from.HaltedAt = r.StoreLosses, r.Rewound, r.Confirmed, r.HaltedAt

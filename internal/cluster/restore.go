@@ -45,7 +45,6 @@ func (r *Record) Young(id clusterid.ID) bool {
 func (r *Record) Inherit(saved Record, origin clusterid.ID) {
 	r.Adopt(saved)
 	r.noteRewound()
-	r.Remembered = r.Rewound // by the backup's place
 	if r.Past = oldPast; saved.Young(origin) {
 		r.Past = youngPast
 	}

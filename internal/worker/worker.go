@@ -186,7 +186,7 @@ func (w *worker) join(ctx context.Context) (err error) {
 	w.damage = damage.NewWatch(w.restorer)
 	w.storage = w.outbox.Watch(w.ledger.Watch(w.damage))
 	w.clock = w.node.FollowTime()
-	w.cluster = hostCluster{w.records, w.node, w.records.RememberOrders(w.eras.checkRecord, w.binding.Amnesiac, w.clock.Now)}
+	w.cluster = hostCluster{w.records, w.node, w.records.RememberOrders(w.eras.checkRecord, w.clock.Now)}
 	w.tokens = w.followKeys()
 	w.ring = w.newRing()
 	return nil

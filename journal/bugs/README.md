@@ -13,9 +13,9 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [migrations](#migrations) | 94 | 24 | 0 | 23 | 12 | 8 | 6 |
 | [imports](#imports) | 9 | 20 | 0 | 1 | 8 | 1 | 0 |
 | [tenants](#tenants) | 20 | 30 | 17 | 1 | 10 | 8 | 3 |
-| [backups](#backups) | 72 | 39 | 12 | 26 | 15 | 11 | 2 |
+| [backups](#backups) | 72 | 39 | 12 | 26 | 16 | 10 | 3 |
 | [replication](#replication) | 17 | 3 | 1 | 21 | 3 | 7 | 2 |
-| [storage](#storage) | 32 | 7 | 11 | 47 | 8 | 13 | 7 |
+| [storage](#storage) | 32 | 7 | 12 | 47 | 8 | 13 | 6 |
 | [cluster](#cluster) | 6 | 4 | 0 | 36 | 1 | 6 | 4 |
 | [access](#access) | 7 | 6 | 53 | 7 | 11 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 45 | 18 | 8 | 3 |
@@ -727,6 +727,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A bucket with Object Lock took no backup](locked-bucket-takes-no-backup.md) |
 | refusal | [One damaged head stops the whole prune, and damaged waivers stop a name's purges](one-damaged-head-stops-every-prune.md) |
 | refusal | [One paused worker fails `restore-cluster`, which then advises a purge](paused-worker-fails-restore-cluster.md) |
+| refusal, **open** | [A purged tenant's key fails every backup that has no place for keys](purged-tenants-key-fails-every-backup.md) |
 | refusal | [A cluster's restore leaves out the tenants of a lost template whose name was used again](restore-leaves-out-tenants-of-lost-template.md) |
 | refusal | [A run beside a continuous backup missed a tenant that had just been mended](run-beside-follower-misses-mended-tenant.md) |
 | refusal | [With a bucket that takes 300 ms to answer, every backup of 1,000 tenants fails](slow-bucket-stops-backups.md) |
@@ -739,7 +740,6 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [One run with a clock that was ahead stopped pruning until that date](future-snapshot-ends-pruning.md) |
 | minor | [A resent note of a backup could put back an older time and schedule](late-note-ages-backup.md) |
 | minor | [If the day's first run missed a tenant, nothing was pruned that day](missed-tenant-stops-pruning.md) |
-| minor | [A backup that fails for a purged tenant's key doesn't say how to be rid of it](purged-tenants-key-fails-every-backup.md) |
 | minor | [A restore that began with `--no-fence` set no fence when it was run again without it](rerun-without-no-fence-sets-no-fence.md) |
 | minor | [Any trouble in a batch makes the copying of a large tenant start again](restore-starts-large-tenants-again.md) |
 | minor | [The status reported a stopped follower for good, although its advice had been followed](stopped-follower-stays-in-the-status.md) |
@@ -817,8 +817,8 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [Giving memory back empties other cached pages where the kernel's pages are large](large-kernel-pages-empty-cached-pages.md) |
 | loss | [A copy of storage that lacked only its last second passed after every worker had crashed](last-seconds-copy-of-storage-passes.md) |
 | loss | [A mover's late publish of the map undoes the first group's return to a copy, and new commits are lost](late-map-brings-back-lost-history.md) |
-| loss, **open** | [The cluster erases a deleted tenant's files once the bucket has lost its record](lost-record-lets-new-tenant-erase-kept-files.md) |
-| loss, **open** | [After whole hosts go back to a snapshot, a purge can erase a tenant whose hold was lost](machines-snapshot-lets-purge-take-held-tenant.md) |
+| loss | [The cluster erases a deleted tenant's files once the bucket has lost its record](lost-record-lets-new-tenant-erase-kept-files.md) |
+| loss | [After whole hosts go back to a snapshot, a purge can erase a tenant whose hold was lost](machines-snapshot-lets-purge-take-held-tenant.md) |
 | loss, **open** | [An old copy of storage lacks a group's tag that was made after it](old-copy-lacks-later-group-tag.md) |
 | loss | [An old copy of storage silently lost the commit of a tenant that had just woken](old-copy-loses-woken-tenants-commit.md) |
 | loss | [An old copy of the bucket is taken for the original](old-copy-of-storage-accepted.md) |
@@ -853,6 +853,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | leak | [A store kept the old heads of tenants that had moved to another group](moved-slot-keeps-old-heads.md) |
 | leak | [An old copy of storage silently undoes `tenant key set`](old-copy-undoes-tenants-own-key.md) |
 | leak | [On S3, one tenant whose head couldn't be read stopped every other tenant's purge](one-damaged-head-stops-all-purges.md) |
+| leak, **open** | [A purge leaves a deleted tenant's files once the bucket has lost its record](purge-leaves-files-of-lost-record.md) |
 | leak | [A purged tenant stays on a new group's stores if another group is added during a stuck move](purge-misses-passed-over-group.md) |
 | leak | [A purged tenant stays on the new group's stores for as long as its batch is stuck](purge-misses-waiting-batch.md) |
 | outage | [After the loss of two stores is accepted, tenants whose files are missing never open, and the status says that all is well](accepted-store-loss-strands-tenants.md) |

@@ -8,7 +8,7 @@ Severity: loss
 
 **Cause.** Only the workers' disks remembered the hold, and a purge took their silence for its absence.
 
-**Fix.** A worker whose memory is from a record that lacked nothing says so in the record, whenever that may have gone back. Until one has, or the operator confirms, purges, shreds and the deletion of tags are refused.
-A memory that began on an empty disk counts only once storage has been vouched for, so neither a restart nor a second `accept-loss` makes one up. Workers that have all lost their disks can't tell an old copy from sound storage, so the refusal meets that case too.
+**Fix.** Purges, shreds and the deletion of tags are refused until the operator confirms the record. At first a worker that remembered the orders could lift that refusal, but [its memory can go back too](machines-snapshot-lets-purge-take-held-tenant.md).
+Workers that have all lost their disks can't tell an old copy from sound storage, so the refusal meets that case too.
 
-`TestNothingIsPurgedWhileNobodyRemembersTheHolds` shows it.
+`TestNothingIsPurgedUntilTheRecordIsConfirmed` shows it.

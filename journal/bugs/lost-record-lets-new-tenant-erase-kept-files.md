@@ -1,15 +1,16 @@
 # The cluster erases a deleted tenant's files once the bucket has lost its record
 
-Status: open
+Status: fixed
 Area: storage
 Severity: loss
 
-- Symptom: The tenant's kept tags are gone from the cluster, and putting the record back no longer helps. The status says nothing, and each backup warns
-- Trigger: The bucket loses the object `heads/.deleted.NAME.N`, and then the name is used again, or that happens within a minute of the deletion
-- Remedy: Read the tags from a backup, which keeps them
+**Found** by a developer (a model), while fixing the same mistake in the backup. The bucket lost the object `heads/.deleted.NAME.N`, and the name was used again. The tenant's kept tags were then gone, and putting the record back no longer helped.
 
-**Found** by a developer (a model), while fixing the same mistake in the backup.
+**Cause.** Whoever next held the name found no record, and made an ended one, so the files were swept.
 
-**Cause** Whoever next holds the name finds no record, and makes an ended one, so the files are swept.
+**Fix.** A tombstone says whether its tenant was kept and its record made. If that record is missing, nothing takes its place, and the tenant counts as kept, so its files stay. The name can be used as before.
+Treating the record as damaged was the first idea, but [that makes the name unusable](damaged-record-cannot-be-purged.md).
 
-**Why it is open** The cluster could treat the missing record as a damaged one. But [that makes the name unusable](damaged-record-cannot-be-purged.md), with no way to purge it, so that has to be fixed first.
+**Cost.** Until the record is put back, [nothing erases those files](purge-leaves-files-of-lost-record.md).
+
+**Test.** `TestALostRecordCanBePutBack`.

@@ -1,15 +1,16 @@
 # After whole hosts go back to a snapshot, a purge can erase a tenant whose hold was lost
 
-Status: open
+Status: fixed
 Area: storage
 Severity: loss
 
-- Symptom: A purge or a shred succeeds before you have confirmed the cluster's settings, though the tenant got a legal hold after the snapshot
-- Trigger: The old copy has every worker's directory too, and you purge that tenant yourself
-- Remedy: Repeat your legal holds before you purge or shred anything. Nothing expires meanwhile
+**Found** by an independent tester (a model). The old copy had every worker's directory too. A purge then erased a tenant that had got a legal hold after the snapshot.
 
-**Found** by an independent tester (a model).
+**Cause.** Each worker's memory of the orders went back too, and it still vouched for them. Such a memory is the same, byte for byte, as a current one when no order has changed since the copy.
 
-**Cause** Each worker's memory of the orders went back too, and it still vouches for them.
+**Fix.** No purge, shred or deletion of a tag runs while the record awaits confirmation, whatever the workers remember. The code by which a worker vouched is gone. Workers still put back what they remember.
+A shred can now be repeated only after the confirmation, so the status goes on naming the undone ones until each is repeated, or until a second confirmation.
 
-**Why it is open** Such a memory is the same, byte for byte, as a current one when no order has changed since the copy. So the only sure rule is to refuse every purge until the confirmation. [That design lost](../who-may-destroy.md#options-that-lost), because the guides purge damaged tenants at just that time. It hasn't been tried again.
+**Cost.** After a loss or a restore, the operator must confirm before purging a damaged tenant. One who confirms without repeating a lost hold can still purge its tenant.
+
+**Tests.** `TestNothingIsPurgedUntilTheRecordIsConfirmed` and `TestUndoneShredsOutlastOneConfirmation`.

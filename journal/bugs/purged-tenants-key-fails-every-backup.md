@@ -1,13 +1,17 @@
-# A backup that fails for a purged tenant's key doesn't say how to be rid of it
+# A purged tenant's key fails every backup that has no place for keys
 
-Status: fixed
+Status: open
 Area: backups
-Severity: minor
+Severity: refusal
 
-**Found** by an independent tester (a model). One tenant was encrypted as a trial and purged. Each run without `--keys` then failed, and named a tenant that was gone.
+- Symptom: Each `paddock backup run` fails, and names a tenant that is gone
+- Trigger: An encrypted tenant was purged but not shredded, and the backup has never been given `--keys`
+- Remedy: Shred that name, as the error says, or give the backup `--keys`
 
-**Cause.** A purge leaves the wrapped key, since backups may need it, and a run fails while the cluster has a key that no place keeps.
+**Found** by an independent tester (a model). One tenant was encrypted as a trial and purged.
 
-**Fix.** The error says that the key stays until a shred. The run still fails, since an earlier snapshot may need that key.
+**Cause** A purge leaves the wrapped key, since backups may need it, and a run fails while the cluster has a key that no place keeps.
 
-**Test.** `TestNoRunSucceedsWithoutAPlaceForTheClustersKeys`.
+**What is fixed** The error says that the key stays until a shred. `TestNoRunSucceedsWithoutAPlaceForTheClustersKeys` shows that.
+
+**Why the rest is open** An earlier snapshot may need that key. A run would have to show that none in its place does, and that hasn't been tried.

@@ -183,7 +183,7 @@ const maxSpared = 1000
 
 // surveyHeld needs no key. A table that is damaged counts as having sealed nothing, and so holds up only its own group's tags.
 func (t *Tenants) surveyHeld(ctx context.Context) (*heldSurvey, error) {
-	if err := t.checkHoldsKnown(ctx); err != nil {
+	if err := t.checkConfirmed(ctx); err != nil {
 		return nil, err
 	}
 	const atOnce = 16

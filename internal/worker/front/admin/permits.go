@@ -27,12 +27,12 @@ func (t *Tenants) verify(ctx context.Context) error {
 	return err
 }
 
-// checkHoldsKnown is verify for a call that erases at once what it names.
-func (t *Tenants) checkHoldsKnown(ctx context.Context) error {
-	if err := t.verify(ctx); err != nil || t.Record().HoldsKnown() {
+// checkConfirmed is verify for a call that erases at once what it names. No worker's memory can stand in for the operator's word, since it may have gone back too.
+func (t *Tenants) checkConfirmed(ctx context.Context) error {
+	if err := t.verify(ctx); err != nil || !t.Record().Unconfirmed() {
 		return err
 	}
-	return api.Errorf(api.Kept, "storage may have gone back, and no worker remembers the legal holds: repeat any that `paddock tenant legal-hold` lacks, and run `paddock migrate confirm`")
+	return api.Errorf(api.Kept, "storage may have gone back, and lost a legal hold: repeat any that `paddock tenant legal-hold` lacks, and run `paddock migrate confirm`")
 }
 
 // permit is for a deleted tenant whose record has been claimed.
@@ -58,7 +58,7 @@ func (s survey) unconfirmed() []api.Problem {
 	}
 	return []api.Problem{{
 		What: "The cluster's settings may have gone back with storage, so no history, tag, deleted tenant or snapshot expires.",
-		Do:   "Repeat any legal hold, tag, longer retention, order to encrypt or shred that they lack, and then run `paddock migrate confirm`.",
+		Do:   "Repeat any legal hold, tag, longer retention or order to encrypt that they lack, and then run `paddock migrate confirm`. Purges, shreds and deletions of tags wait for that too.",
 	}}
 }
 
@@ -79,7 +79,7 @@ func (s survey) judgeKeeping(f *findings) {
 		kind     cluster.OrderKind
 		what, do string
 	}{
-		{cluster.Shred, "shreds", "Shred each again, if the cluster has it."},
+		{cluster.Shred, "shreds", "After `paddock migrate confirm`, shred each again. If the cluster lacks some, confirm once more to clear the rest of this list."},
 		{cluster.SetKey, "orders for their own master keys", "Repeat `paddock tenant key set` for each."},
 		{cluster.KeepTag, "later ends of their own tags", "Repeat each `paddock tag keep --tenant` that you ran since. The last 256 are back already."},
 	} {

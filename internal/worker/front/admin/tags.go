@@ -147,7 +147,7 @@ func (t *Tenants) longerUntil(how api.KeepTag) (time.Time, error) {
 
 // DeleteTag removes a tenant's own tag. Only a purge removes one that is still to be kept.
 func (t *Tenants) DeleteTag(ctx context.Context, tenant, name string, purge bool) error {
-	if err := t.checkHoldsKnown(ctx); err != nil {
+	if err := t.checkConfirmed(ctx); err != nil {
 		return err
 	}
 	found, err := t.ownTag(ctx, tenant, name)

@@ -284,7 +284,7 @@ func (t *Tenants) refresh(ctx context.Context) error {
 // checkPurge refuses a purge before it has erased any of the name's tenants. Each erasure looks again, since a hold or a tag may come meanwhile.
 func (t *Tenants) checkPurge(ctx context.Context, name string, named []string) (tagged bool, _ error) {
 	passed := t.Pages.Clock().Passed()
-	if err := cmp.Or(t.checkHoldsKnown(ctx), t.checkUnheld(ctx, name)); err != nil {
+	if err := cmp.Or(t.checkConfirmed(ctx), t.checkUnheld(ctx, name)); err != nil {
 		return false, err
 	}
 	kept, err := t.kept(ctx, name)

@@ -127,3 +127,27 @@ func TestAnUndeleteThatWasKilledLeavesTheJanitorNothingToFailAt(t *testing.T) {
 		s.holds(kept.Head, s.marks)
 	})
 }
+
+func TestALostRecordCanBePutBack(t *testing.T) {
+	for _, janitorFirst := range []bool{false, true} {
+		tell(t, func(s *story) {
+			s.delete(true)
+			var pending lease.Head
+			_, err := storage.Update(s.Context(), s.storage, name, func(n lease.Number, head lease.Head) (lease.Head, error) {
+				pending = head
+				pending.Lease = n
+				return deleted.Emptied(name, head), nil // as if the record had been made
+			})
+			s.must(err)
+			if janitorFirst {
+				s.wait(time.Minute)
+			}
+			s.write()
+			s.wait(time.Minute)
+			s.delete(false)
+			s.wait(time.Minute)
+			s.must(deleted.Keep(s.Context(), s.storage, name, pending, time.Now()))
+			s.check()
+		})
+	}
+}

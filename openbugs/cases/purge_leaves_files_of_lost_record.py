@@ -1,18 +1,17 @@
-"""A bucket loses the record of a deleted tenant that has a kept tag, and a new tenant takes the name."""
+"""A bucket loses the record of a deleted tenant, and the operator purges that name."""
 
 import time
 
 from rig import Verdict, World, until
 from rig.bucket import Bucket
 
-SYMPTOM = r"files were erased"
+SYMPTOM = r"the purge left the files"
 
 
 def check(w: World) -> Verdict:
     bucket = Bucket(lambda _: None)
     cluster = w.plan(bucket=bucket.url).start()
     cluster.tenant("gone", "CREATE TABLE t AS SELECT 7")
-    w.must(cluster, "tag", "create", "closed", "--tenant", "gone", "--keep", "10y")
     w.must(cluster, "tenant", "delete", "gone")
     assert until(lambda: "gone" in w.must(cluster, "tenant", "deleted"), 30)
     time.sleep(12)  # for the janitor's visits to the tombstone and to the record
@@ -21,6 +20,6 @@ def check(w: World) -> Verdict:
     assert files
     if not w.control:
         del bucket.objects[record]
-    w.must(cluster, "tenant", "create", "gone")
+    purge = w.cli(cluster, "tenant", "delete", "gone", "--purge", "--yes")
     erased = until(lambda: files.isdisjoint(list(bucket.objects)), 15)
-    return not erased, f"the deleted tenant's files {'were erased' if erased else 'stayed'}"
+    return bool(erased), f"the purge {'erased' if erased else 'left'} the files: {purge}"
