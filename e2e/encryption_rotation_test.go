@@ -266,6 +266,7 @@ func TestARestoreWaitsForTheKeysPlaceAndFindsForksWithoutTheirNotes(t *testing.T
 	next.cli.Prints("", "backup restore-cluster", place)
 	next.cli.Prints("", "tenant key set acme", second)
 	next.cli.Prints(regexp.QuoteMeta(second), "tenant key show copy")
+	next.cli.Prints("", "migrate confirm")
 	next.cli.Prints(`Keys destroyed: 1\.`, "tenant shred gone --left-behind")
 }
 

@@ -483,7 +483,7 @@ func TestNothingIsPurgedUntilTheRecordIsConfirmed(t *testing.T) {
 	s := startFileSite(t)
 	master, _ := s.masterFile()
 	s.seven("acme", "other")
-	s.cli.Prints("", "tenant key set acme", master)
+	s.cli.Prints("", "tenant key set other", master)
 	s.cli.Prints("", "tag create audit --tenant acme")
 	s.cli.Prints("", "tag create december --group default")
 	goBack, workers := s.copyStorage(), s.Role(api.RoleWorker)
@@ -496,7 +496,7 @@ func TestNothingIsPurgedUntilTheRecordIsConfirmed(t *testing.T) {
 		return strings.Contains(string(now), "legal_holds")
 	})
 	refused := func() {
-		for _, command := range []string{"tenant delete acme --purge", "tenant shred acme", "tenant delete other --purge", "tag delete audit --tenant acme", "tag delete december --group default"} {
+		for _, command := range []string{"tenant delete acme --purge", "tenant shred other", "tenant delete other --purge", "tag delete audit --tenant acme", "tag delete december --group default"} {
 			s.cli.Fails("KEPT.*migrate confirm", command)
 		}
 	}
@@ -524,4 +524,24 @@ func TestNothingIsPurgedUntilTheRecordIsConfirmed(t *testing.T) {
 	}
 	s.confirmMigrations()
 	s.cli.Prints("Purged", "tenant delete other --purge")
+}
+
+func TestAShredWaitsForItsWaiversAndTheStatusNamesARecordThatFailsACall(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	s, bucket := startBucketSite(t)
+	master, _ := s.masterFile()
+	s.seven("acme")
+	s.cli.Prints("", "tenant key set acme", master)
+	s.cli.Prints("", "tag create closed --keep 10y --tenant acme")
+	s.must(bucket.Put(t.Context(), "heads/"+storage.WaiversPrefix+"acme", []byte("not a head")))
+	s.cli.Fails(".waivers.acme is damaged", "tenant shred acme --tags closed")
+	s.sqlAt(s.AdminToken, "acme@closed", "SELECT * FROM t").gives("7")
+	s.must(bucket.Delete(t.Context(), "heads/"+storage.WaiversPrefix+"acme"))
+	s.cli.Prints("Keys destroyed: 1", "tenant shred acme --tags closed")
+
+	record := storage.DeletedName("gone", 1)
+	s.must(bucket.Put(t.Context(), "heads/"+record, []byte("not a head")))
+	s.admin("POST /v1/tenants/gone/undelete", "{}").refused(api.Unavailable)
+	s.awaitStatus(true, record+" of the deleted gone")
 }

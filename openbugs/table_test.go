@@ -65,6 +65,7 @@ var open = []bug{
 	{"snapshot-with-memory-loses-commits", always, 1, 6},
 	{"staggered-power-cut-needs-operator", sometimes, 1, 35},
 	{"stop-fails-socket-call-on-its-way", always, 1, 5},
+	{"stopped-part-lets-follower-drop-lost-tag", always, 1, 45},
 	{"superseded-writer-stores-its-file", always, 1, 6},
 	{"tags-of-once-undeleted-tenant-stay-for-good", always, 1, 25},
 	{"tool-without-transaction-repeats-migration", always, 1, 5},

@@ -13,7 +13,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [migrations](#migrations) | 94 | 24 | 0 | 23 | 12 | 8 | 6 |
 | [imports](#imports) | 9 | 20 | 0 | 1 | 8 | 1 | 0 |
 | [tenants](#tenants) | 20 | 30 | 17 | 1 | 10 | 8 | 3 |
-| [backups](#backups) | 72 | 39 | 12 | 26 | 16 | 10 | 3 |
+| [backups](#backups) | 73 | 39 | 12 | 26 | 16 | 10 | 4 |
 | [replication](#replication) | 17 | 3 | 1 | 21 | 3 | 7 | 2 |
 | [storage](#storage) | 32 | 7 | 12 | 47 | 8 | 13 | 6 |
 | [cluster](#cluster) | 6 | 4 | 0 | 36 | 1 | 6 | 4 |
@@ -635,6 +635,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [If runs were further apart than the retention, a tenant that had gone back wasn't set aside](short-retention-skips-set-aside.md) |
 | loss | [A shred destroys a ten-year tag that it didn't name, if only the backup has that](shred-destroys-kept-tag-that-only-backup-has.md) |
 | loss | [A shred in a restored cluster destroyed kept tags without asking](shred-destroys-tags-left-in-a-backup.md) |
+| loss, **open** | [A continuous backup that is behind drops a group's tag that storage has lost](stopped-part-lets-follower-drop-lost-tag.md) |
 | loss | [A continuous backup skipped what changed while its machine was suspended](suspended-follower-leaves-a-gap.md) |
 | loss | [A sweep could delete a part of the past of a tenant whose long log 0.4.0 had restored](sweep-misses-late-files-of-long-restore.md) |
 | loss | [A tenant that is restored under its name loses its own tags](tenant-restored-under-its-name-loses-own-tags.md) |

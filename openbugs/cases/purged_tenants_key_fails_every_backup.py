@@ -17,5 +17,7 @@ def check(w: World) -> Verdict:
         master.write_text(secrets.token_hex(32))
         w.must(cluster, "tenant", "key", "set", "trial", f"file://{master}")
     w.must(cluster, "tenant", "delete", "trial", "--purge", "--yes")
-    run = w.cli(cluster, "backup", "run", w.path("place"))
+    place = w.path("place")
+    place.mkdir()
+    run = w.cli(cluster, "backup", "run", place)
     return run.code == 0, f"the backup {'failed' if run.code else 'succeeded'}: {run}"

@@ -56,6 +56,10 @@ func (w *Watch) Claim(ctx context.Context, name string, n lease.Number) (lease.H
 // List implements [storage.Storage].
 func (w *Watch) List(ctx context.Context, q storage.Query) (storage.Page, error) {
 	page, err := w.Storage.List(ctx, q)
+	if errors.Is(err, storage.ErrDamaged) && !q.KeepUnreadable {
+		q.KeepUnreadable = true
+		_, _ = w.List(ctx, q) // only to learn which head it was
+	}
 	for _, e := range page.Entries {
 		w.note(e.Name, inEntry(e))
 	}

@@ -93,6 +93,9 @@ func (t *Tenants) checkShred(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
+	if waivers := storage.WaiversPrefix + name; t.unreadable(ctx, waivers) {
+		return api.Errorf(api.Conflict, "the head %s is damaged, so backups would keep the keys of %s: put back a sound copy of it in storage, or delete it", waivers, name)
+	}
 	switch head, err := t.head(ctx, name); {
 	case err == nil:
 		if m, err := pages.ManifestOf(name, head); err != nil || m.Encrypted() { // a damaged tenant can be shredded
