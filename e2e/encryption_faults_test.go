@@ -77,6 +77,7 @@ func TestARotationNamesTheKeysThatTwoLostStoresTookWithThem(t *testing.T) {
 	d.cli.Prints("is up to date.\n"+lost, "status")
 	d.cli.Prints("", "backup export", d.place, "young", filepath.Join(t.TempDir(), "young.db"), "--snapshot", snapshot)
 
+	d.cli.Prints("", "migrate confirm")
 	d.cli.Fails("--left-behind", "tenant shred --yes young")
 	d.cli.Prints("", "tenant shred --yes young --left-behind")
 	s.awaitGroup("default", `next\. No plain copy is left in the cluster\.$`)

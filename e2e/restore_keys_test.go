@@ -58,6 +58,7 @@ func TestAShredInARestoredClusterSparesTagsThatOnlyTheOldBackupHas(t *testing.T)
 		t.Fatal(complaint)
 	}
 	s.cli = s.restoreTerminal()
+	s.confirmMigrations()
 	s.create("again", "")
 	s.create("live", "")
 	export := func(name string) []string {

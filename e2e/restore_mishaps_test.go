@@ -113,6 +113,7 @@ func TestARegionThatIsLostDuringARestoreComesBackFromItsOwnBackup(t *testing.T) 
 	add("first")
 	s.afterDisaster(place)
 	s.restoreNoFiles(place) // so the workers leave every tenant alone
+	s.confirmMigrations()
 	s.admin("POST /v1/tenants/purged/purge", "").is(http.StatusNoContent)
 	tokens["written"] = s.token("written", "")
 	follower := s.followInto(next, s.AdminToken, "1/1")

@@ -86,6 +86,7 @@ func TestARestoreNeverBringsBackATenantThatWasPurgedMeanwhile(t *testing.T) {
 	devtest.Long(t)
 	t.Parallel()
 	s, place, mend := halfRestored(t, "acme", "globex", "initech")
+	s.confirmMigrations()
 	for _, name := range []string{"acme", "initech"} {
 		s.admin("POST /v1/tenants/"+name+"/purge", "").is(http.StatusNoContent)
 	}

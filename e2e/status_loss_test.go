@@ -74,6 +74,7 @@ func TestAfterAnAcceptedLossTheStatusNamesTheTenantsThatLackFiles(t *testing.T) 
 	s.awaitStatus(false, "accept-loss --stores")
 	s.admin("POST /v1/accept-loss", `{"stores": true}`).is(http.StatusOK)
 	s.awaitStatus(false, "their templates: acme.")
+	s.confirmMigrations()
 	s.admin("POST /v1/tenants/acme/purge", "").is(http.StatusNoContent)
 	s.awaitStatus(true, "")
 }

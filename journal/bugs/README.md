@@ -12,10 +12,10 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [transactions](#transactions) | 20 | 33 | 0 | 9 | 25 | 1 | 1 |
 | [migrations](#migrations) | 94 | 24 | 0 | 23 | 12 | 8 | 6 |
 | [imports](#imports) | 9 | 20 | 0 | 1 | 8 | 1 | 0 |
-| [tenants](#tenants) | 20 | 30 | 17 | 1 | 10 | 8 | 3 |
-| [backups](#backups) | 73 | 39 | 12 | 26 | 16 | 10 | 4 |
+| [tenants](#tenants) | 21 | 30 | 17 | 1 | 10 | 8 | 4 |
+| [backups](#backups) | 73 | 39 | 14 | 26 | 16 | 10 | 5 |
 | [replication](#replication) | 17 | 3 | 1 | 21 | 3 | 7 | 2 |
-| [storage](#storage) | 32 | 7 | 12 | 47 | 8 | 13 | 6 |
+| [storage](#storage) | 32 | 8 | 12 | 47 | 8 | 13 | 6 |
 | [cluster](#cluster) | 6 | 4 | 0 | 36 | 1 | 6 | 4 |
 | [access](#access) | 7 | 6 | 53 | 7 | 11 | 7 | 1 |
 | [overload](#overload) | 0 | 0 | 0 | 45 | 18 | 8 | 3 |
@@ -488,6 +488,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A worker that returns from a partition erases deleted tenants by a retention that was raised meanwhile](janitor-goes-by-old-retention.md) |
 | loss | [A view or a temporary trigger could swallow the keys of fixes](moved-keys-vanish.md) |
 | loss | [An abandoned administrative call ran late if it came on a new connection](new-connection-skips-proof.md) |
+| loss, **open** | [An old copy of storage forgets an undelete, and the confirmation then ends the tenant's tags](old-copy-forgets-undelete-in-guides-order.md) |
 | loss | [An old copy of storage forgets an undelete, and the tenant's tags then expire](old-copy-forgets-undelete.md) |
 | loss | [An old copy of storage silently lifts a legal hold, and the held tenant is erased](old-copy-of-storage-lifts-legal-hold.md) |
 | loss | [An open tenant would have gone on committing under a key that storage had lost](open-tenant-outlives-its-lost-key.md) |
@@ -682,6 +683,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A snapshot paired a bad migration's rows with the amended plan](snapshot-pairs-bad-migration-with-amended-plan.md) |
 | leak | [A cluster that is restored from an earlier snapshot stores a customer's new rows in the clear](cluster-from-earlier-snapshot-drops-customers-key.md) |
 | leak | [A cluster from an earlier snapshot serves a tenant that was undeleted and then shredded](earlier-snapshot-drops-undeleted-tenants-key-and-shred.md) |
+| leak, **open** | [A tag that has ended by `tag keep` keeps purged tenants in the backup](ended-tag-keeps-purged-tenants-in-backup.md) |
 | leak | [A shredded key stayed in a bucket whose versioning was suspended](keys-backup-keeps-shredded-key.md) |
 | leak | [A tenant that a backup missed was given its purged namesake's books](missed-tenant-keeps-purged-namesake.md) |
 | leak | [A prune could leave an erased tenant in the place without a word](prune-hides-what-it-kept.md) |
@@ -691,6 +693,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | leak, **open** | [A shred by a worker of 0.6.0 may not reach the keys' backup that this release makes](shred-by-old-release-never-reaches-new-backup.md) |
 | leak | [A key that was copied during its shred stayed in the keys' place](shred-misses-key-copied-beside-it.md) |
 | leak | [A shred missed the keys that storage had lost](shred-misses-keys-that-storage-lost.md) |
+| leak | [With damaged waivers, a shred reports success and never reaches the keys' backup](shred-succeeds-without-its-waiver.md) |
 | leak | [Of many shreds between two backups, the first never reach the keys' place](shreds-push-out-their-waivers.md) |
 | outage | [One archived file ends a tenant's backups for good](archived-file-ends-tenants-backups.md) |
 | outage | [No command gives a held, deleted tenant from a backup](backup-cannot-give-held-deleted-tenant.md) |
@@ -844,6 +847,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A query misses commits and new tenants just after their slots have moved](query-misses-commits-just-after-slots-move.md) |
 | wrong | [Packs that were brought back never reached a store that had caught up without them](restored-packs-never-reach-a-peer.md) |
 | wrong | [A store passed over the head of a slot that had returned](returned-head-is-passed-over.md) |
+| wrong | [The status says that all is well after requests have failed on a damaged record](status-misses-record-that-fails-a-listing.md) |
 | wrong | [On a bucket that lists its keys out of order, listings missed tenants](unordered-bucket-hides-tenants.md) |
 | leak | [A store that missed a slot's whole absence kept the files that were deleted meanwhile](absent-store-keeps-purged-files.md) |
 | leak | [A drained store said that it had erased everything while its disk still had keys and files](drained-store-says-erased-too-soon.md) |
