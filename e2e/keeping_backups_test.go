@@ -526,7 +526,7 @@ func TestNothingIsPurgedUntilTheRecordIsConfirmed(t *testing.T) {
 	s.cli.Prints("Purged", "tenant delete other --purge")
 }
 
-func TestAShredWaitsForItsWaiversAndTheStatusNamesARecordThatFailsACall(t *testing.T) {
+func TestAShredIsRefusedWhileItsWaiversAreDamaged(t *testing.T) {
 	devtest.Long(t)
 	t.Parallel()
 	s, bucket := startBucketSite(t)
@@ -539,9 +539,4 @@ func TestAShredWaitsForItsWaiversAndTheStatusNamesARecordThatFailsACall(t *testi
 	s.sqlAt(s.AdminToken, "acme@closed", "SELECT * FROM t").gives("7")
 	s.must(bucket.Delete(t.Context(), "heads/"+storage.WaiversPrefix+"acme"))
 	s.cli.Prints("Keys destroyed: 1", "tenant shred acme --tags closed")
-
-	record := storage.DeletedName("gone", 1)
-	s.must(bucket.Put(t.Context(), "heads/"+record, []byte("not a head")))
-	s.admin("POST /v1/tenants/gone/undelete", "{}").refused(api.Unavailable)
-	s.awaitStatus(true, record+" of the deleted gone")
 }

@@ -10,4 +10,4 @@ Severity: leak
 
 **Fix.** A shred is refused while that head is unreadable, and says to put it back or delete it. A purge still goes on.
 
-**Test.** `TestAShredWaitsForItsWaiversAndTheStatusNamesARecordThatFailsACall`.
+**Test.** `TestAShredIsRefusedWhileItsWaiversAreDamaged`.

@@ -10,4 +10,4 @@ Severity: wrong
 
 **Fix.** After a listing has failed for damage, the watch lists the same page with the unreadable heads in it.
 
-**Test.** `TestAShredWaitsForItsWaiversAndTheStatusNamesARecordThatFailsACall`.
+**Test.** `TestAHeadThatFailsAListingIsKnown`. A first test on a real bucket passed without the fix too, and was dropped.

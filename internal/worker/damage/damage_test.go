@@ -58,3 +58,21 @@ func TestADamagedHeadIsKnownFromWhenItIsMetUntilItIsMended(t *testing.T) {
 		}
 	}
 }
+
+// spoilt lists one head as a bucket does whose checksum fails.
+type spoilt struct{ storage.Storage }
+
+func (spoilt) List(_ context.Context, q storage.Query) (storage.Page, error) {
+	if !q.KeepUnreadable {
+		return storage.Page{}, storage.ErrDamaged
+	}
+	return storage.Page{Entries: []storage.Entry{{Name: "acme", Unreadable: true}}}, nil
+}
+
+func TestAHeadThatFailsAListingIsKnown(t *testing.T) {
+	watch := damage.NewWatch(spoilt{})
+	page, err := watch.List(t.Context(), storage.Query{Limit: 1})
+	if err == nil || len(page.Entries) > 0 || watch.Found()["acme"] == "" {
+		t.Errorf("the listing gave %v and %v, and the watch has %v", page, err, watch.Found())
+	}
+}
