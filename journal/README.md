@@ -124,6 +124,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [A group's first migrations](first-migrations.md) | Whom Paddock doubts, and how one flag settles them |
 | [Declared migrations](declared-migrations.md) | Another tool's table suggests a `--has` or holds a tenant, and never counts. Why the record keeps its form |
 | [The count of migrations](levels.md) | One record that commits with the pages, with a history by txid. A doubt holds the tenant |
+| [Frameworks' lists of migrations](framework-lists.md) | Each is known by its name and columns, and each row was confirmed by a run or from source |
 | [Groups and branches](groups.md) | A plan for each group, and a tenant's group never changes. A branch follows none, and a reminder in storage's index of due heads expires it |
 | [Queries and fixes across tenants](queries.md) | Cold tenants are read with no lease, lines leave in order of name, and a fix keeps its key in the tenant |
 | [Where a fix keeps its key](fix-keys.md) | In an ordinary table, so that dumps have it. Keys come only with all of a tenant's content, and a drop only renames the table |
@@ -220,6 +221,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [Earlier runs of the verifier](verify-runs.md) | Its long runs up to release 0.3.0, with every failure |
 | [What is promised, and what judges it](promises.md) | Three bugs, all where a head, a list or the log was ahead of another |
 | [The promises, checked before 0.4.0](promises-checked.md) | Each promise, how it was tried, and what was found |
+| [Testers' finds since 0.6.0](finds-since-0.6.0.md) | The core held. About two in five of the finds in the fixes were caused by those fixes |
 | [The suite on two cores, and on 32](test-suite.md) | The fault tests run last, a few long tests need a tag, and CI runs shards on cores of their own |
 | [Are the changed tests as strict as they were?](tests-checked.md) | A reviewer's verdicts, and the tests that were restored |
 | [Following the status's advice](advice.md) | Which test follows each advice, and which have none |

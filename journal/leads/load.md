@@ -11,6 +11,8 @@ These were only read.
 - The proxy takes 100,000 connections whatever its memory, and each may hold a body of 64 KiB and an answer of 16 KiB.
 - A forwarded answer may have 2 GiB, which wasn't tried against the forwarding worker's memory.
 - `Engine` estimates the memory of running connections as those open less its streams, but a lingering stream has no connection.
+- An import with a long statement holds the pool's one larger claim while that runs. Someone who makes up many tokens can take most of a proxy's room for adapters' bodies.
+- A run with 210 clients on workers of 512 MB had 1,660 refusals for the memory of open transactions. A leak wasn't ruled out.
 - Several slow snapshots can together hold a tenant's whole share of unsaved pages. A write that is short of room for pages gets 429 at once, while one that is short of room for its receipt waits.
 
 ## Requests that took long
@@ -27,6 +29,8 @@ None of these was traced.
 - Under several faults, a few requests took 10 to 13 s: through the proxy, to a tenant of 600 MB, and on links of 8 Mbit/s.
 - A request that has waited over 9 s for memory gets 504 at once when its writer dies (4 of 4), though it had not begun. By reading, waits for a core or for memory after SQL has begun are reported as running time.
 - On saturated cores, the `stampede` and `large` benchmarks got `OVERLOADED`, a few tests timed out once each, and one worker took 60 s to write its first line. [What gives way first](../trials/tests.md#how-near-the-trials-come-to-their-bounds) was measured.
+- With a thirtieth of a core, callers that queue for one tenant got 429 while their only proxy restarted, in 2 of 9 runs, and in 3 of 9 on 0.6.0. With a seventh of a core none of 36 runs did. We suspect that the stopping proxy takes starved transactions for ended, and that each then keeps the write turn for 5 s. `TestRestartingTheOnlyProxyFailsNoTransactionAndNoSocket` is the load.
+- Under several faults or overload, a few requests through the proxy took 10 to 18 s. The proxy takes a live worker that is past the deadline to be running SQL.
 
 ## Slow repairs
 
