@@ -221,7 +221,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones. A
 | [Earlier runs of the verifier](verify-runs.md) | Its long runs up to release 0.3.0, with every failure |
 | [What is promised, and what judges it](promises.md) | Three bugs, all where a head, a list or the log was ahead of another |
 | [The promises, checked before 0.4.0](promises-checked.md) | Each promise, how it was tried, and what was found |
-| [Testers' finds since 0.6.0](finds-since-0.6.0.md) | The core held. About two in five of the finds in the fixes were caused by those fixes |
+| [Testers' finds since 0.6.0](finds-since-0.6.0.md) | The core held. Half of the 99 finds in the fixes were caused by those fixes |
 | [The suite on two cores, and on 32](test-suite.md) | The fault tests run last, a few long tests need a tag, and CI runs shards on cores of their own |
 | [Are the changed tests as strict as they were?](tests-checked.md) | A reviewer's verdicts, and the tests that were restored |
 | [Following the status's advice](advice.md) | Which test follows each advice, and which have none |

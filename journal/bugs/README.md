@@ -14,11 +14,11 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [imports](#imports) | 9 | 20 | 0 | 1 | 8 | 1 | 0 |
 | [tenants](#tenants) | 21 | 30 | 17 | 1 | 10 | 8 | 4 |
 | [backups](#backups) | 73 | 39 | 14 | 26 | 16 | 10 | 5 |
-| [replication](#replication) | 17 | 3 | 1 | 21 | 3 | 7 | 2 |
+| [replication](#replication) | 17 | 3 | 1 | 21 | 3 | 7 | 3 |
 | [storage](#storage) | 32 | 8 | 12 | 47 | 8 | 13 | 6 |
 | [cluster](#cluster) | 6 | 4 | 0 | 36 | 1 | 6 | 4 |
 | [access](#access) | 7 | 6 | 53 | 7 | 11 | 7 | 1 |
-| [overload](#overload) | 0 | 0 | 0 | 45 | 18 | 8 | 3 |
+| [overload](#overload) | 0 | 0 | 0 | 45 | 18 | 8 | 4 |
 | [clients](#clients) | 57 | 66 | 3 | 40 | 41 | 16 | 27 |
 | [operations](#operations) | 8 | 29 | 6 | 16 | 3 | 17 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 12 | 0 |
@@ -800,7 +800,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [An answer could leave unproved on its caller's word](exit-trusts-that-others-proved-an-answer.md) |
 | minor | [On three disks, a late standby held reads too long, and cost tenants their mark after it was back](late-standby-holds-reads-too-long.md) |
 | minor | [Each move restarts the checkpoint timer, so a commit may never reach storage](moves-postpone-checkpoint.md) |
-| minor | [A paused standby held up all of a tenant's writes for a second](paused-standby-holds-writes-for-a-second.md) |
+| minor, **open** | [A paused standby holds up all of a tenant's writes for a second](paused-standby-holds-writes-for-a-second.md) |
 | minor | [With 24,000 open tenants, `redundant` takes over 30 s to return](redundancy-returns-late-with-many-tenants.md) |
 | minor | [A writer swapped a standby for itself, again and again](swap-chooses-the-same-standby.md) |
 | minor | [After a swap of standbys, the status could say "not redundant" though nothing had failed](swap-counts-as-repair.md) |
@@ -1149,7 +1149,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [One tenant's slow calls of /v1/execute got other tenants' refused](slow-adapted-calls-refuse-other-tenants.md) |
 | refusal | [A forwarded answer that was still arriving over a slow link got 504 at 9 s](slow-answer-gets-504.md) |
 | refusal | [A cursor or an export that is read slowly, but steadily, is cut off](slow-cursor-cut.md) |
-| refusal | [A slow import with one long value got other tenants' large queries refused](slow-import-refuses-other-tenants-answers.md) |
+| refusal, **open** | [A slow import with one long value gets other tenants' large queries refused](slow-import-refuses-other-tenants-answers.md) |
 | refusal | [A writer whose links gain 400 ms sheds a steady load with 429](slow-link-gives-429.md) |
 | minor | [Tenants' shares of a busy CPU are only roughly equal](cpu-shares-are-unequal.md) |
 | minor | [A failed worker's requests could slip past their line](crowd-slips-past-its-line.md) |

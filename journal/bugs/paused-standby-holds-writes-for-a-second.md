@@ -1,18 +1,21 @@
-# A paused standby held up all of a tenant's writes for a second
+# A paused standby holds up all of a tenant's writes for a second
 
-Status: fixed
+Status: open
 Area: replication
 Severity: minor
 
+- Symptom: A tenant's writes wait for a second, where the guarantees say a third of one
+- Trigger: A standby is paused while a transaction that it had borrowed is open
+- Remedy: Nothing is needed
+
 **Found** by an independent tester (a model), in 6 of 6 trials.
 
-**Cause** The writer recalls the loan after 100 ms. But the baton still says that it is lent, so the proxy sent the next request to the standby, and left that only after a second of silence. The transaction kept the write turn meanwhile.
+**Cause** The writer recalls the loan after 100 ms. But the baton still says that it is lent, so the proxy sends the next request to the standby, and leaves that only after a second of silence. The transaction keeps the write turn meanwhile.
 
-**Fix** The standby is only a short cut. So a request leaves it for the writer once it has said nothing for 250 ms, and a health check is 125 ms late. That isn't held against the standby. The Go client shares the code.
+**What failed** c1d18205 had a request leave the standby for the writer after 250 ms of silence and one late health check, which cut the wait to 0.46 s. An independent tester (a model) then found three worse bugs in it, so it was undone:
 
-The tester's script gave 1.05 to 1.06 s on 0.6.0, and now 0.46 to 0.47 s. That is more than the third of a second that the guarantees stated, which holds only while the standby still has the loan. They now say about half a second.
+- A client's hang-up no longer reached the copy that ran its SQL, and other writes got 429 for 27 s.
+- If a `BEGIN`'s answer had over 1 MB and was ready during the pause, nobody had the write turn for 5 s.
+- Inside a transaction, such an answer lost the transaction.
 
-**What failed** At first the copy at the standby was cancelled. A standby that stood still for 0.7 s then passed that on, and so ended a long statement's transaction in 2 of 2 tries, where 0.6.0 finished it.
-Inside a transaction the copy is now left to run, under the same key. A `BEGIN` is still cancelled, or it could take the write turn for nobody.
-
-**Tests** `TestARequestLeavesAShortCutThatIsLateForOneCheck` and `TestAStatementLeavesALateStandbyAndIsNotCancelled`.
+All three came of forgetting the first copy. Cancelling it instead had ended long statements' transactions. The next attempt should wait for both copies, or leave only a standby that has reported no progress.

@@ -11,7 +11,7 @@ These were only read.
 - The proxy takes 100,000 connections whatever its memory, and each may hold a body of 64 KiB and an answer of 16 KiB.
 - A forwarded answer may have 2 GiB, which wasn't tried against the forwarding worker's memory.
 - `Engine` estimates the memory of running connections as those open less its streams, but a lingering stream has no connection.
-- An import with a long statement holds the pool's one larger claim while that runs. Someone who makes up many tokens can take most of a proxy's room for adapters' bodies.
+- Someone who makes up many tokens can take most of a proxy's room for adapters' bodies.
 - A run with 210 clients on workers of 512 MB had 1,660 refusals for the memory of open transactions. A leak wasn't ruled out.
 - Several slow snapshots can together hold a tenant's whole share of unsaved pages. A write that is short of room for pages gets 429 at once, while one that is short of room for its receipt waits.
 

@@ -179,29 +179,18 @@ func (call *Call) Follow(hear Follower) {
 func (call *Call) Wait(ctx context.Context) (Answer, error) {
 	c := call.client
 	if !call.EndsBefore(ctx, nil) {
-		call.leave(true)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.slots[call.slot] == call {
+			call.with = Options{Tail: io.Discard} // the room is the caller's again
+			send(c.conn, kindCancel, call.slot, nil, nil)
+		}
 		return Answer{}, context.Cause(ctx)
 	}
 	answer, err := call.answer, call.err
 	*call = Call{client: c, done: call.done}
 	c.spare.Put(call)
 	return answer, err
-}
-
-// Leave is a call's last use, in place of [Call.Wait]. The request goes on, and its answer is dropped.
-func (call *Call) Leave() { call.leave(false) }
-
-func (call *Call) leave(cancel bool) {
-	c := call.client
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.slots[call.slot] != call {
-		return
-	}
-	call.with = Options{Tail: io.Discard} // the room is the caller's again
-	if cancel {
-		send(c.conn, kindCancel, call.slot, nil, nil)
-	}
 }
 
 // A listener is a Client as a [duplex.Receiver].

@@ -38,9 +38,9 @@ func (s *Sender) borrowersWay(r *Request, writer *way) *way {
 	return nil
 }
 
-// passesStandby says whether a way is a direct one to a standby, which confirms the answers that it passes on.
+// passesStandby says whether a direct way is a standby's, which confirms the answers that it passes on.
 func (r *Request) passesStandby(to *way) bool {
-	return to.direct && (r.borrows || r.SQL.Loan != 0) && to.worker.URL != strings.TrimSuffix(r.Writer, "/")
+	return (r.borrows || r.SQL.Loan != 0) && to.worker.URL != strings.TrimSuffix(r.Writer, "/")
 }
 
 func (s *Sender) roundTrip(to *way, r *Request, now time.Time) (_ time.Duration, known bool) {

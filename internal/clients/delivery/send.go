@@ -120,7 +120,7 @@ func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
 		inDoubt = inDoubt || failed.inDoubt
 		code := api.CodeOf(failed.err)
 		next := s.secondOpinion(to.worker, r, reply, code)
-		if code == "" && failed.transient && next == nil && r.passesStandby(to) { // nothing is known against its writer
+		if code == "" && failed.transient && next == nil && to.direct && r.passesStandby(to) { // nothing is known against its writer
 			to = s.wayTo(s.workers.Pick(r.Writer), r)
 			continue
 		}
@@ -244,7 +244,7 @@ func (s *Sender) attempt(ctx context.Context, to *way, r *Request) (Reply, *fail
 		return Reply{}, &failure{err: ctx.Err(), inDoubt: !errors.Is(err, errNoConn)}
 	case errors.Is(err, ErrUnsendable), errors.Is(err, errThrottled):
 		return Reply{}, &failure{err: err}
-	case errors.Is(err, errUnconfirmed), errors.Is(err, picker.ErrBypassed):
+	case errors.Is(err, errUnconfirmed):
 		return Reply{}, broken(err)
 	case err != nil:
 		w.Fail()
@@ -312,7 +312,7 @@ func (s *Sender) exchange(ctx context.Context, to *way, r *Request) (Reply, erro
 		}
 		late = s.workers.NextTick()
 	}
-	answer, err := s.await(ctx, to, r, &f, late)
+	answer, err := s.await(ctx, w, r, &f, late)
 	if err == nil {
 		err = s.confirm(ctx, to, r, &f, &answer)
 	}
@@ -323,21 +323,12 @@ func (s *Sender) exchange(ctx context.Context, to *way, r *Request) (Reply, erro
 }
 
 // await returns a flight's answer. It watches the worker once late is closed.
-func (s *Sender) await(ctx context.Context, to *way, r *Request, f *flight, late <-chan struct{}) (mux.Answer, error) {
-	w := to.worker
+func (s *Sender) await(ctx context.Context, w *picker.Worker, r *Request, f *flight, late <-chan struct{}) (mux.Answer, error) {
 	if !f.call.EndsBefore(ctx, late) { // nearly all do, and so cost no watch
 		var watch *picker.Watch
 		ctx, watch = w.Watch(ctx, s.probe(r), f.times)
-		if r.passesStandby(to) { // its transaction may hold up the tenant's other writes meanwhile
-			watch.Optional()
-		}
 		f.call.Follow(watch)
 		defer func() { watch.Stop(); r.ran = watch.Ran() }()
-		// The writer may be running the statement, and to cancel it would end its transaction.
-		if r.SQL.InTransaction() && !f.call.EndsBefore(ctx, nil) && errors.Is(context.Cause(ctx), picker.ErrBypassed) {
-			f.call.Leave()
-			return mux.Answer{}, picker.ErrBypassed
-		}
 	}
 	answer, err := f.call.Wait(ctx)
 	switch {

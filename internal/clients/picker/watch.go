@@ -37,8 +37,6 @@ const (
 var (
 	ErrSilent  = errors.New("the worker stopped answering")
 	ErrOverdue = errors.New("the worker didn't answer in time")
-	// ErrBypassed is too little to hold against the worker.
-	ErrBypassed = errors.New("the worker is late, and the request can do without it")
 )
 
 // A Probe reports whether a worker gets an answer about some tenant. If that comes from the writer, it calls [Worker.Served].
@@ -52,7 +50,6 @@ type Watch struct {
 	sent      time.Time
 	clock     dueClock
 	answering atomic.Bool
-	optional  atomic.Bool
 	lastPart  atomic.Int64 // how long after the request was sent
 	ran       atomic.Int64
 }
@@ -148,8 +145,6 @@ func (w *Watch) look() error {
 	switch {
 	case at.silent(waited), awaited && w.probe != nil && at.cutOff(waited, w.probe):
 		return ErrSilent
-	case awaited && w.optional.Load() && at.news().Heard >= tick && at.checkHangs(timing.Probe):
-		return ErrBypassed
 	case awaited && w.clock.overdue(at, waited), w.stopped(waited):
 		return ErrOverdue
 	}
@@ -203,9 +198,6 @@ func (c *dueClock) overdue(w *Worker, waited time.Duration) bool {
 	c.due = time.Time{}
 	return heard >= lapse || c.lapsed == atFirst || c.lapsed == later && w.mayHaveRebooted(waited)
 }
-
-// Optional notes that the worker is only a short cut. The request then leaves as soon as that is late for one health check.
-func (w *Watch) Optional() { w.optional.Store(true) }
 
 // Answering notes that the answer has begun, so that no other worker could take the request on.
 func (w *Watch) Answering() { w.answering.Store(true) }

@@ -309,28 +309,3 @@ func TestAWorkerWhoseCheckHangsGetsOnlyRequestsThatHaveNoOtherWay(t *testing.T) 
 		picked("after its answer", "", "ab")
 	})
 }
-
-func TestARequestLeavesAShortCutThatIsLateForOneCheck(t *testing.T) {
-	for name, test := range map[string]struct {
-		check time.Duration
-		want  error
-	}{
-		"busy":   {timing.Probe / 2, nil},
-		"paused": {time.Second, ErrBypassed},
-	} {
-		onFakeTime(t, 1, func(t *testing.T, p *Picker) {
-			w := p.given[0]
-			p.checks.Transport = scripted(func(*http.Request) error { time.Sleep(test.check); return nil })
-			w.checking.Store(false)
-			w.Answered()
-			ctx, watch := w.Watch(t.Context(), nil, Times{Sent: time.Now()})
-			watch.Optional()
-			time.Sleep(tick + timing.Probe + lookEvery)
-			if why := context.Cause(ctx); !errors.Is(why, test.want) {
-				t.Errorf("%s: %v", name, why)
-			}
-			watch.Stop()
-			time.Sleep(2 * time.Second)
-		})
-	}
-}

@@ -206,7 +206,7 @@ func (p *Provisioner) receive(ctx context.Context, name string, body io.Reader, 
 		return file, err
 	}
 	if isDump {
-		file.Size, err = p.load(ctx, body, file, how)
+		file.Size, err = p.Editor.Load(ctx, body, file.TempFile, file.Size, how)
 	} else {
 		file.Size, err = p.Editor.Adopt(ctx, file.TempFile, file.Size, how)
 	}
