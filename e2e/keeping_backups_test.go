@@ -304,6 +304,28 @@ func TestATenantKeepsItsTagsThoughAnOldCopyHasLostItsUndelete(t *testing.T) {
 	s.awaitOnlyTags("acme", "audit")
 }
 
+func TestTheBackupKeepsTheTagsOfATenantThatExpiresSinceStorageHasLostItsUndelete(t *testing.T) {
+	s, place := startFileSite(t), t.TempDir()
+	for _, name := range []string{"acme", "gone"} {
+		s.seven(name)
+		s.cli.Prints("", "tag create audit --tenant", name)
+		s.cli.Prints("", "tenant delete", name)
+	}
+	goBack := s.copyStorage()
+	s.cli.Prints("Created", "tenant undelete acme")
+	first := s.backUp(place)
+	goBack()
+	s.confirmMigrations()
+	s.cli.Prints("", "retention 1s --yes")
+	s.soon("both have expired", func() bool { return len(s.deletedNames()) == 0 })
+	s.cli.Prints("Created", "backup restore", place, "acme", "--snapshot", first)
+	s.pruneAll(place)
+	s.placeGives(place, map[string]string{"acme@audit": "7", "gone@audit": ""})
+	s.cli.Prints("Purged", "tenant delete --purge acme")
+	s.pruneAll(place)
+	s.placeGives(place, map[string]string{"acme@audit": ""})
+}
+
 func TestADamagedHeadStopsNoPurgePruneOrListingThatCanDoWithoutIt(t *testing.T) {
 	devtest.Long(t)
 	t.Parallel()

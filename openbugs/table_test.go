@@ -42,7 +42,6 @@ var open = []bug{
 	{"libsql-exec-swaps-limit-and-offset", always, 1, 5},
 	{"libsql-sync-of-busy-tenant-never-ends", always, 1, 8},
 	{"libsql-writes-join-abandoned-transaction", always, 1, 10},
-	{"old-copy-forgets-undelete-in-guides-order", always, 1, 70},
 	{"old-copy-lacks-later-group-tag", always, 1, 15},
 	{"old-dumps-rows-miss-migration", always, 1, 5},
 	{"parts-lack-renamed-tenant", always, 1, 15},

@@ -109,7 +109,7 @@ func (c *Cluster) unwaived(ctx context.Context, was entry, lacked []tags.Tag) ([
 	fate, err := c.fate(ctx, deleted.NameIn(was.Name))
 	its := fate.Tenants[was.head.Tenant.String()]
 	return slices.DeleteFunc(lacked, func(tag tags.Tag) bool {
-		return its != "" && !fate.MayHaveLost || its == api.FateEnded && endless(tag) && !tag.Group || waived(fate.Waivers, tag)
+		return its != "" && !fate.MayHaveLost || its == api.FateEnded && endless(tag) && !tag.Group && !was.Revived || waived(fate.Waivers, tag)
 	}), err
 }
 

@@ -12,8 +12,8 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [transactions](#transactions) | 20 | 33 | 0 | 9 | 25 | 1 | 1 |
 | [migrations](#migrations) | 94 | 24 | 0 | 23 | 12 | 8 | 6 |
 | [imports](#imports) | 9 | 20 | 0 | 1 | 8 | 1 | 0 |
-| [tenants](#tenants) | 21 | 30 | 17 | 1 | 10 | 8 | 4 |
-| [backups](#backups) | 73 | 39 | 14 | 26 | 16 | 10 | 5 |
+| [tenants](#tenants) | 20 | 30 | 17 | 1 | 10 | 8 | 3 |
+| [backups](#backups) | 74 | 39 | 14 | 26 | 16 | 10 | 5 |
 | [replication](#replication) | 17 | 3 | 1 | 21 | 3 | 7 | 3 |
 | [storage](#storage) | 32 | 8 | 12 | 47 | 8 | 13 | 6 |
 | [cluster](#cluster) | 6 | 4 | 0 | 36 | 1 | 6 | 4 |
@@ -488,7 +488,6 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A worker that returns from a partition erases deleted tenants by a retention that was raised meanwhile](janitor-goes-by-old-retention.md) |
 | loss | [A view or a temporary trigger could swallow the keys of fixes](moved-keys-vanish.md) |
 | loss | [An abandoned administrative call ran late if it came on a new connection](new-connection-skips-proof.md) |
-| loss, **open** | [An old copy of storage forgets an undelete, and the confirmation then ends the tenant's tags](old-copy-forgets-undelete-in-guides-order.md) |
 | loss | [An old copy of storage forgets an undelete, and the tenant's tags then expire](old-copy-forgets-undelete.md) |
 | loss | [An old copy of storage silently lifts a legal hold, and the held tenant is erased](old-copy-of-storage-lifts-legal-hold.md) |
 | loss | [An open tenant would have gone on committing under a key that storage had lost](open-tenant-outlives-its-lost-key.md) |
@@ -604,6 +603,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A head that reached only one store counts as restored](lone-head-counts-as-restored.md) |
 | loss | [The backup drops a kept tag once storage has lost its deleted tenant's record](lost-record-of-deleted-tenant-erases-kept-tag.md) |
 | loss | [An old copy of storage forgets a keys' place, and the status frees a master key that it needs](old-copy-forgets-keys-place.md) |
+| loss | [An old copy of storage forgets an undelete, and the prunes then take the tenant's tags](old-copy-forgets-undelete-in-guides-order.md) |
 | loss | [A prune by 0.4.0 empties the copies that were set aside, and later prunes fail](old-prune-guts-asides-and-blocks-pruning.md) |
 | loss | [An earlier namesake's tombstone made the backup drop a tenant that nobody had deleted](old-tombstone-drops-later-tenant-from-backup.md) |
 | loss | [One unreadable file stopped the copy of the audit log](one-audit-file-stops-the-copy.md) |

@@ -1,15 +1,13 @@
-# An old copy of storage forgets an undelete, and the confirmation then ends the tenant's tags
+# An old copy of storage forgets an undelete, and the prunes then take the tenant's tags
 
-Status: open
-Area: tenants
+Status: fixed
+Area: backups
 Severity: loss
 
-- Symptom: A tenant's own tag with no end, from before it was deleted and undeleted, leaves the cluster, and then the backup at a prune
-- Trigger: Storage goes back to between the deletion and the undelete, the retention has passed since the deletion, and you confirm before you restore the tenant
-- Remedy: Before `paddock migrate confirm`, look in `paddock tenant deleted` for tenants that you had undeleted, and restore or undelete those
+**Found** by an independent tester (a model), while trying [the fix for a restore that comes in time](old-copy-forgets-undelete.md). The copy was from between a deletion and its undelete, and older than the retention. The operator confirmed before restoring the tenant, as the guide said. Its tag with no end left the cluster, and then the backup.
 
-**Found** by an independent tester (a model), while trying [the fix for a restore that comes in time](old-copy-forgets-undelete.md).
+**Cause.** The mark that keeps an undeleted tenant's tags went back with storage. So the janitor ended the deleted tenant, and the backup took that end for a rightful one, though its own copy had the mark.
 
-**Cause** The mark that keeps an undeleted tenant's tags went back with storage. So the confirmation lets the janitor end the deleted tenant, and the backup takes that end for a rightful one.
+**Fix.** After a loss, such an end gives up no tag of a copy that has the mark. The cluster's own copy still expires once the operator confirms, so the guide now says to restore that tenant first.
 
-**Why it is open** If the backup kept such tags after any loss, it would keep every deleted tenant that had one until its name is purged. Workers could remember undeletes as they do shreds, but that hasn't been tried.
+**Test.** `TestTheBackupKeepsTheTagsOfATenantThatExpiresSinceStorageHasLostItsUndelete`.
