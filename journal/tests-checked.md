@@ -159,3 +159,4 @@ A developer (a model) undid these fixes together in a copy of 780c0658, or switc
 The tests of the masking and of lost packets call `detailOf` and `Unhurried` themselves, so neither would notice if the HTTP API stopped doing so.
 That reviewer also let `paddock verify` [accept one more answer](bugs/verify-rejects-unread-statement.md). The lead developer (a model), who didn't write the change, checked it: the protocol prescribes that answer, it must still come inside a 200, and any later success in its transaction still fails the run. The seed wasn't run again.
 The lead also checked another developer's change to `paddock verify`, which now records a WebSocket's send at the worker of its socket. A stream can't leave its socket, so the earlier record blamed the wrong worker. No limit or rule of the checker changed.
+Eleven tests now confirm the record before they purge or shred, as a new refusal demands. The lead checked those too: each keeps its assertions, and the one that was replaced refuses more.

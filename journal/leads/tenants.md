@@ -46,6 +46,7 @@ The authors of the fixes since 0.6.0 named these. None was shown on the real pro
 - A copy of a directory of keys, made block by block and mounted at the same path, passes for its original.
 - A migration with several revisions that records only its last can't be judged against a framework's list.
 - A purge that gets 404 may still leave a waiver, and damage to a backup's index of deleted tenants may drop a tag's last copy.
+- In one run, `accept-loss --all` didn't succeed within 100 s of an old copy. No logs were kept, and four more runs passed.
 - A file that is imported under a new name takes an identity provider's earlier tokens for that name.
 
 ## Left by the checks of the fixes since 0.4.0
